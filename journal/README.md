@@ -35,6 +35,8 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [compact-acks](compact-acks.md) | A dictionary of tips per connection |
 | [publish-outcomes](publish-outcomes.md) | A producer stops at its first failure |
 | [number-checks](number-checks.md) | A quorum check per stream, then a lease, and a delayed receipt at a handover |
+| [ownership](ownership.md) | One owner chain per producer instead of reservations: the rules, their model and the rejected designs |
+| [takeovers](takeovers.md) | Writer incarnations, handovers by siblings, and what starts one |
 | [released-frontiers](released-frontiers.md) | `released` moves between sampled prefixes of the delivery order |
 | [client-backpressure](client-backpressure.md) | Node-wide quotas with dynamic shares, on h2 directly |
 | [history-checker](history-checker.md) | Check at the subscriber, merge summaries |

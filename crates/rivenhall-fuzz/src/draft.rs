@@ -162,15 +162,16 @@ impl Signer {
     }
 
     fn sign_header(self, fields: HeaderFields) -> Option<SignedHeader> {
-        self.find_key(fields.sender).map(|key| Signed::new(fields, &COMMITTEE, key))
+        self.find_key(fields.signer()).map(|key| Signed::new(fields, &COMMITTEE, key))
     }
 
     fn sign_announcement(self, announcement: Announcement) -> Option<SignedAnnouncement> {
-        self.find_key(announcement.node).map(|key| Signed::new(announcement, &COMMITTEE, key))
+        let signer = announcement.incarnation.get_writer().unwrap_or(announcement.node);
+        self.find_key(signer).map(|key| Signed::new(announcement, &COMMITTEE, key))
     }
 
     fn sign_batch(self, BatchDraft { fields, opening, messages }: BatchDraft) -> Option<Batch> {
-        let key = self.find_key(fields.sender)?;
+        let key = self.find_key(fields.signer())?;
         if let Some(mut opening) = opening {
             opening.announcement = self.sign_announcement(get_value(&opening.announcement))?;
             let status = TipStatus::new_superseded(opening.announcement.incarnation);

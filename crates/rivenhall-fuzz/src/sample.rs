@@ -144,7 +144,7 @@ fn list_requests() -> impl Iterator<Item = PeerMessage> {
             kind: rivenhall_protocol::CheckKind::Reserve,
             round,
             producers: vec![(SessionId(1), producer.to_key())],
-            known_slots: vec![(NodeId(1), Default::default())],
+            incarnation: Default::default(),
         }),
         PeerMessage::NumberCheck(NumberCheck::Response { round, numbers: vec![(SessionId(1), 7)] }),
         PeerMessage::LagReport { lag_ms: 300 },

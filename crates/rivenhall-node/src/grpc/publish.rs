@@ -120,6 +120,12 @@ impl PublishStream {
                 Some(SessionEvent::Compare(comparison)) => {
                     self.compare_retry(comparison, &responses).await?;
                 }
+                Some(SessionEvent::Aborted) => {
+                    return Err(Status::unavailable(
+                        "another writer has superseded this node's chain, so the outcome of the \
+                         messages without a receipt is unknown; retry them",
+                    ));
+                }
                 Some(SessionEvent::Refused(refusal)) => {
                     self.end_before(refusal.first_number, None);
                     send_refusal(&self.service, &responses, encode_refusal(refusal)).await;

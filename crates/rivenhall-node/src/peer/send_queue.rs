@@ -123,8 +123,12 @@ mod tests {
     fn d6_reservation_request_does_not_overtake_a_batch() {
         for kind in [CheckKind::Reserve, CheckKind::Retry] {
             let (queue, round) = (LiveQueue::default(), CheckRound::default());
-            let request =
-                NumberCheck::Request { round, kind, producers: vec![], known_slots: vec![] };
+            let request = NumberCheck::Request {
+                round,
+                kind,
+                producers: vec![],
+                incarnation: Default::default(),
+            };
             queue.push_message(NodeId(0), Outgoing::Batch(LogIndex(1)));
             queue.push_message(NodeId(0), Outgoing::Message(PeerMessage::NumberCheck(request)));
             let messages = Vec::from_iter(queue.take_frames().messages.into_messages());

@@ -123,7 +123,8 @@ async fn check_and_probe_responses_overtake_queued_batches() {
         if number == BATCH_COUNT {
             let (round, kind) = (CheckRound::default(), CheckKind::Reserve);
             let producers = vec![(SessionId(1), ProducerKey::new("payments"))];
-            let request = NumberCheck::Request { round, kind, producers, known_slots: vec![] };
+            let request =
+                NumberCheck::Request { round, kind, producers, incarnation: Default::default() };
             connection.send_message(PeerMessage::NumberCheck(request)).await.unwrap();
             connection.send_message(PeerMessage::Probe(Probe::Request(round))).await.unwrap();
         }

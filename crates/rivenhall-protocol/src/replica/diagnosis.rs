@@ -109,7 +109,7 @@ fn list_possible_sources(
     state: &DurableState,
 ) -> Vec<NodeId> {
     let chain = state.get_chain(sender);
-    if chain.evidence.is_none() || chain.delivered_header().is_some_and(|it| it.is_closing()) {
+    if chain.evidence.is_none() || chain.is_closed() {
         return Vec::new();
     }
     let is_ruled_out = |peer: NodeId| {

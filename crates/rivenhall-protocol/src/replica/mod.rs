@@ -19,6 +19,7 @@ mod retention;
 mod settings;
 mod snapshots;
 mod status;
+mod takeover;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,6 +46,7 @@ use self::retention::{Retention, holders};
 pub use self::settings::Settings;
 use self::snapshots::Snapshots;
 pub use self::status::{BufferUsage, StatusView};
+use self::takeover::{Demand, Takeovers};
 use self::view::View;
 use crate::crypto::SigningKey;
 use crate::state::DurableState;
@@ -105,6 +107,7 @@ pub struct Replica {
     router: Router,
     forwarder: Forwarder,
     recovery: Recovery,
+    takeovers: Takeovers,
     expiry_clock: ExpiryClock,
     snapshots: Snapshots,
     retention: Retention,
@@ -139,6 +142,7 @@ impl Replica {
             report_fetcher: ReportFetcher::default(),
             forwarder: Forwarder::new(topology),
             recovery: Recovery::new(nonce),
+            takeovers: Takeovers::new(nonce, &state),
             retention: Retention::default(),
             freshness: FreshnessTracker::new(nonce),
             traffic: TrafficCounters::default(),
@@ -208,7 +212,9 @@ impl Replica {
         self.fetcher.refetcher.handle_message(&message);
         self.peers.handle_message(now, peer);
         match message {
-            PeerMessage::Batch(batch) if state.has_every_batch(batch.header().sender) => {}
+            PeerMessage::Batch(batch)
+                if state.has_every_batch(batch.header().sender)
+                    && !batch.header().is_handover() => {}
             PeerMessage::Batch(batch) => {
                 self.recovery.handle_batch(&batch);
                 self.handle_peer_batch(now, peer, &batch);
@@ -302,7 +308,7 @@ impl Replica {
     fn handle_peer_batch(&mut self, now: Duration, peer: NodeId, batch: &Arc<VerifiedBatch>) {
         let header = batch.header();
         let was_held = self.intake.holds_height(header.sender, header.height, &self.state);
-        self.tally.insert_delivered(header.sender, &header.dependencies);
+        self.tally.insert_delivered(header.signer(), &header.dependencies);
         self.intake.buffer_batch(Arc::clone(batch), &mut self.state, &mut self.outbox);
         self.intake.store_batches(
             header.sender,
@@ -386,12 +392,6 @@ impl Replica {
         match answer {
             Answer::FindCopies(search, Some(copies)) => self.state.insert_copies(*search, copies),
             Answer::FindCopies(search, None) => snapshots.handle_failed_search(now, *search),
-            Answer::LoadBatch(index, batch) => {
-                if batch.is_some() || !self.fetcher.refetcher.request_superseded(index, &self.state)
-                {
-                    self.batcher.handle_loaded_batch(index, batch.as_deref(), &self.state);
-                }
-            }
             Answer::Attest(attestation) => snapshots.handle_attestation(now, attestation, outbox),
             Answer::StoreOutlines { is_stored } => {
                 snapshots.handle_outlines_stored(is_stored, create_view!(self, now), outbox);
@@ -528,13 +528,15 @@ impl Replica {
         if self.recovery.is_halted() {
             return;
         }
-        if let Some((index, batch)) = self.fetcher.refetcher.take_superseded() {
-            self.batcher.handle_loaded_batch(index, batch.as_deref(), &self.state);
-        }
         retention::shares::follow_quorums(&self.tally, &self.state, &mut self.outbox);
         self.deliver_batches(now);
         let tables = (&self.peers, &self.tally, &self.intake);
-        self.recovery.advance(now, &self.key, tables, &mut self.state, &mut self.outbox);
+        if let Some(announcement) =
+            self.recovery.advance(now, &self.key, tables, &mut self.state, &mut self.outbox)
+        {
+            self.takeovers.handle_recovery(now, announcement);
+        }
+        self.advance_takeovers(now);
         let lag = self.peers.input_delay() + self.fetcher.get_lag(now);
         let is_following = self.fetcher.is_following();
         self.pacer.throttle.advance(now, lag, is_following, &self.state, &mut self.outbox);
@@ -543,8 +545,7 @@ impl Replica {
             self.pacer.handle_own_ack(now);
             self.deliver_batches(now);
         }
-        let lineages = self.intake.lineages();
-        self.batcher.flush_outputs(now, &self.tally, lineages, &self.state, &mut self.outbox);
+        self.batcher.flush_outputs(now, &self.tally, &self.state, &mut self.outbox);
         self.confirm_deliveries();
         self.report_fetcher.advance(create_view!(self, now), &mut self.outbox);
         self.snapshots.advance(&self.retention.report, create_view!(self, now), &mut self.outbox);
@@ -573,12 +574,29 @@ impl Replica {
             self.router.get_timeout(),
             self.forwarder.get_timeout(),
             self.recovery.get_timeout(),
+            self.takeovers.get_timeout(),
             self.retention.get_timeout(),
             self.peers.get_timeout(),
             self.snapshots.get_timeout(),
             Some(self.freshness.get_timeout()),
         ];
         self.timeout = timeouts.into_iter().flatten().min();
+    }
+
+    fn advance_takeovers(&mut self, now: Duration) {
+        if self.recovery.can_sign() && self.takeovers.poll_tick(now, &self.state) {
+            let freshness = self.status_view().get_freshness();
+            let demand = Demand {
+                now,
+                holders: self.retention.list_holding_siblings(&self.state),
+                awaited_siblings: self.batcher.awaited_siblings(),
+                is_current: freshness.staleness.is_none() && now < freshness.expires_at,
+                peers: &self.peers,
+                tally: &self.tally,
+            };
+            let Self { takeovers, key, intake, state, outbox, .. } = self;
+            takeovers.handle_tick(demand, key, intake, state, outbox);
+        }
     }
 
     fn deliver_batches(&mut self, now: Duration) {
@@ -637,7 +655,7 @@ impl Replica {
         self.router.advance(self.fetcher.is_following(), view, outbox);
     }
 
-    /// Returns whether it signed an ack.
+    /// Returns whether it signed an opening or an ack.
     fn sign_batches_and_ack(&mut self, now: Duration) -> bool {
         let outage = self.status_view().find_outage();
         self.batcher.is_log_complete = self.phase() == Phase::Active;
@@ -649,6 +667,7 @@ impl Replica {
         let last_index = state.last_index();
         // S2
         if self.recovery.can_sign() {
+            self.takeovers.sign_openings(now, key, (tally, &mut self.intake), state, outbox);
             self.acker.advance(now, pacer, key, tally, state, outbox);
         }
         state.last_index() > last_index

@@ -9,10 +9,7 @@ use crate::types::ids::NodeId;
 use crate::types::maintenance::Holder;
 use crate::types::names::ProducerName;
 use crate::types::output::{DisseminationStatus, MemberStatus, Phase, RefusalReason, Status};
-use crate::types::warning::Warning;
-
-/// D4: the use of a limit from which `status` warns.
-const WARNING_PERCENT: u64 = 25;
+use crate::types::warning::{LimitUsage, Warning};
 
 /// How full the buffers are that a member can fill (R4).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,7 +40,7 @@ impl<'a> StatusView<'a> {
             Some(RefusalReason::NoQuorum { reachable_count: peers.count_reachable(), quorum })
         } else if self.0.phase() != Phase::Active {
             Some(RefusalReason::Recovering(self.0.phase()))
-        } else if state.own_chain().evidence.is_some() {
+        } else if state.is_chain_ended(state.node()) {
             Some(RefusalReason::Equivocated)
         } else if self.is_disk_full() {
             Some(RefusalReason::DiskFull { holders: self.list_holders() })
@@ -68,7 +65,7 @@ impl<'a> StatusView<'a> {
                 acked_height: chain.acked_tip().height,
                 delivered_height: chain.delivered_height(),
                 delivered_sequence: chain.delivered_sequence(),
-                has_equivocated: chain.evidence.is_some(),
+                has_equivocated: state.get_evidence(node).is_some(),
                 fault_count: peer.fault_counts.values().sum(),
                 conflict_count: chain.conflict_count,
             }
@@ -149,7 +146,8 @@ impl<'a> StatusView<'a> {
     fn list_warnings(self) -> Vec<Warning> {
         let Replica { state, snapshots, retention, pacer, .. } = self.0;
         let chains = state.committee().node_ids();
-        let limits = chains.flat_map(|chain| state.list_limit_usage(chain, WARNING_PERCENT));
+        let limits =
+            chains.flat_map(|chain| state.list_limit_usage(chain, LimitUsage::WARNING_PERCENT));
         let floor = retention.report.snapshot_floor.as_ref().unwrap_or(Position::ZERO);
         let holders = state.list_digest_holders(floor).into_iter().map(Warning::DigestsHeld);
         let shards = retention.report.is_missing_shards.then_some(Warning::MissingShards);

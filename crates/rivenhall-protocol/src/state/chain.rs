@@ -98,6 +98,20 @@ impl Chain {
         self.delivered_header().map_or(Height(0), |header| header.height)
     }
 
+    pub(crate) fn delivered_tip(&self) -> Tip {
+        Tip::from_header(self.delivered_header())
+    }
+
+    /// O5: whether the last delivered batch is a handover.
+    pub(crate) fn is_handed_over(&self) -> bool {
+        self.delivered_header().is_some_and(|header| header.is_handover())
+    }
+
+    /// O7: whether a closing batch is delivered.
+    pub(crate) fn is_closed(&self) -> bool {
+        self.delivered_header().is_some_and(|header| header.is_closing())
+    }
+
     pub(crate) fn delivered_sequence(&self) -> Sequence {
         self.delivered_header().map_or(Sequence(0), |header| header.last_sequence())
     }
@@ -193,7 +207,7 @@ impl Chain {
     }
 
     pub(crate) fn pending_openings(&self) -> impl Iterator<Item = &PendingBatch> {
-        let delivered = Tip::from_header(self.delivered_header()).incarnation;
+        let delivered = self.delivered_tip().incarnation;
         let newer =
             self.pending.iter().rev().take_while(move |it| it.header.incarnation > delivered);
         newer.filter(|batch| batch.header.is_opening())
@@ -213,9 +227,7 @@ impl Chain {
     pub(crate) fn find_acked_ancestor(&self, max_slot: Slot) -> Option<Tip> {
         let mut tips = self.pending.iter().map(|batch| batch.header.tip());
         let ancestor = tips.rfind(|tip| tip.slot() <= max_slot.min(self.acked.slot()));
-        self.contradicted
-            .is_none()
-            .then(|| ancestor.unwrap_or(Tip::from_header(self.delivered_header())))
+        self.contradicted.is_none().then(|| ancestor.unwrap_or(self.delivered_tip()))
     }
 
     /// The slot of the parent of a stored batch.
@@ -324,7 +336,7 @@ impl Chain {
     pub(super) fn truncate(&mut self, height: Height) {
         self.pending.truncate(height.count_above(self.delivered_height()));
         if self.contradicted.is_none() && self.acked.height > height {
-            self.acked = Tip::from_header(self.delivered_header());
+            self.acked = self.delivered_tip();
             self.acked_numbers.clear();
             (0..self.pending.len()).for_each(|_| self.ack_next());
         }

@@ -10,7 +10,6 @@ use crate::state::producers::Producers;
 use crate::state::record::DuplicateRun;
 use crate::types::chain_vector::Position;
 use crate::types::ids::{Height, LogIndex, MessageId, NodeId, Sequence};
-use crate::types::names::ProducerKey;
 use crate::types::outline::{History, Outline};
 use crate::types::summary::ProducerRun;
 
@@ -53,31 +52,11 @@ pub struct CopySearch {
     pub(crate) until: Position,
 }
 
-/// By producer, the lowest number that was inserted.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct LowestNumbers(BTreeMap<ProducerKey, u64>);
-
-impl LowestNumbers {
-    pub(crate) fn get(&self, producer: ProducerKey) -> Option<u64> {
-        self.0.get(&producer).copied()
-    }
-
-    pub(crate) fn insert(&mut self, producer: ProducerKey, number: u64) {
-        self.0.entry(producer).and_modify(|it| *it = number.min(*it)).or_insert(number);
-    }
-
-    pub(super) fn merge(&mut self, other: Self) {
-        other.0.into_iter().for_each(|(producer, number)| self.insert(producer, number));
-    }
-}
-
 #[derive(Clone, Debug, Default)]
 pub struct Copies {
     pub(crate) duplicates: Vec<DuplicateRun>,
     /// The messages with an equal number and other content. Both are shown.
     pub(crate) conflict_count: u64,
-    /// D6: where a producer's messages in the batch start to conflict, or to depend on one that does.
-    pub(crate) conflicts: LowestNumbers,
     /// The overlaps whose sibling reached the run's first number inside the searched range.
     pub(crate) concurrent_overlap_count: usize,
 }
@@ -135,7 +114,7 @@ impl CopySearch {
 
 impl Copies {
     /// D3: two concurrent messages are duplicates only if their fingerprints are equal.
-    pub(super) fn compare_runs(
+    fn compare_runs(
         &mut self,
         (outline, run): (&Outline, &ProducerRun),
         (earlier_outline, earlier): (&Outline, &ProducerRun),
@@ -152,7 +131,6 @@ impl Copies {
                 self.push_link(sequence, original);
             } else {
                 self.conflict_count += 1;
-                self.conflicts.insert(run.producer, number);
             }
         }
     }

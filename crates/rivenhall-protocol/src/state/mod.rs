@@ -14,6 +14,7 @@ mod release;
 mod rules;
 mod siblings;
 mod upgrade;
+mod writers;
 
 use std::sync::Arc;
 
@@ -25,6 +26,7 @@ use self::record::{Delivery, Record};
 pub use self::recovery::RecoveryRecord;
 use self::recovery::RecoveryState;
 use self::release::Release;
+use self::writers::WriterState;
 use crate::membership::committee::Committee;
 use crate::types::certificate::VerifiedCertificate;
 use crate::types::chain_vector::Position;
@@ -34,6 +36,9 @@ use crate::types::ids::{Height, LogIndex, NodeId};
 use crate::types::names::ProducerKey;
 use crate::types::snapshot::{Snapshot, SnapshotHeaders};
 use crate::wire::codec;
+
+/// Starts a checkpoint of data format 3. Earlier ones start with a node ID, which is far lower.
+const CHECKPOINT_MARKER: [u8; 3] = [0xff, 0xff, 0x03];
 
 #[derive(Clone, Debug)]
 pub struct DurableState {
@@ -45,6 +50,7 @@ pub struct DurableState {
     chains: Vec<Chain>,
     release: Release,
     recovery: RecoveryState,
+    writers: WriterState,
     confirmed: ConfirmedCursor,
     /// D3: not durable, because a pending batch repeats its search after a restart.
     new_searches: Vec<CopySearch>,
@@ -63,6 +69,7 @@ impl DurableState {
             release: Release::new(&chains),
             chains,
             recovery: RecoveryState::default(),
+            writers: WriterState::default(),
             confirmed: ConfirmedCursor::default(),
             new_searches: Vec::new(),
             committee,
@@ -80,35 +87,21 @@ impl DurableState {
             chains,
             release,
             recovery,
+            writers,
             confirmed,
         } = self;
-        let mut bytes = codec::encode(&(
-            node,
-            last_index,
-            ack_counter,
-            producer_expiry_unix_ms,
-            chains,
-            release,
-            recovery,
-        ));
-        let has_legacy_heights = recovery.max_legacy_heights.chain_count() > 0;
-        let has_recovery_trailer = has_legacy_heights || !recovery.witnessed_forks.is_empty();
-        if has_recovery_trailer || confirmed.is_recorded() || !release.resumed_consumers.is_empty()
-        {
-            bytes.extend(codec::encode(&(confirmed, &release.resumed_consumers)));
-        }
-        if has_recovery_trailer {
-            bytes.extend(codec::encode(&recovery.witnessed_forks));
-        }
-        if has_legacy_heights {
-            bytes.extend(codec::encode(&recovery.max_legacy_heights));
-        }
-        bytes
+        codec::encode(&(
+            CHECKPOINT_MARKER,
+            (node, last_index, ack_counter, producer_expiry_unix_ms, chains, release, recovery),
+            (confirmed, &release.resumed_consumers),
+            (&recovery.witnessed_forks, &recovery.max_legacy_heights, writers),
+        ))
     }
 
     /// Decodes a checkpoint whose checksum the caller has verified.
     pub fn decode(bytes: &[u8], committee: Arc<Committee>) -> Result<Self, PeerFault> {
-        let (fields, mut trailer) = postcard::take_from_bytes(bytes)?;
+        let unmarked = bytes.strip_prefix(&CHECKPOINT_MARKER);
+        let (fields, trailer) = postcard::take_from_bytes(unmarked.unwrap_or(bytes))?;
         let (node, last_index, ack_counter, producer_expiry_unix_ms, chains, release, recovery) =
             fields;
         committee.check_member(node)?;
@@ -121,24 +114,21 @@ impl DurableState {
             chains,
             release,
             recovery,
+            writers: WriterState::default(),
             confirmed: ConfirmedCursor::default(),
             new_searches: Vec::new(),
         };
-        if !trailer.is_empty() {
-            ((state.confirmed, state.release.resumed_consumers), trailer) =
-                postcard::take_from_bytes(trailer)?;
-        } else if state.ack_counter > 0 {
-            // Only an earlier release signed an ack before its first confirmation.
-            state.release.infer_resumed_consumers();
-        }
-        if !trailer.is_empty() {
-            (state.recovery.witnessed_forks, trailer) = postcard::take_from_bytes(trailer)?;
-        }
-        if !trailer.is_empty() {
-            state.recovery.max_legacy_heights = codec::decode(trailer)?;
-        }
         let is_complete = state.chains.len() == state.committee.size();
         ensure(is_complete, postcard::Error::DeserializeBadEncoding)?;
+        if unmarked.is_some() {
+            let Self { release, recovery, writers, confirmed, .. } = &mut state;
+            (
+                (*confirmed, release.resumed_consumers),
+                (recovery.witnessed_forks, recovery.max_legacy_heights, *writers),
+            ) = codec::decode(trailer)?;
+        } else {
+            state.decode_released_trailer(trailer)?;
+        }
         Ok(state)
     }
 
@@ -155,11 +145,6 @@ impl DurableState {
         self.last_index
     }
 
-    /// B7: the proof against `sender`, if it is a member that has equivocated.
-    pub fn get_evidence(&self, sender: NodeId) -> Option<&Evidence> {
-        self.chains.get(sender.index())?.evidence.as_ref()
-    }
-
     /// Applies the record that follows [`Self::last_index`].
     pub fn apply(&mut self, record: &Record) {
         self.last_index.0 += 1;
@@ -173,12 +158,13 @@ impl DurableState {
                 let sender = batch.header().sender;
                 self.chains[sender.index()].append(batch, index);
                 // Admission has checked all of B3 for the node's own batches.
-                if self.has_every_batch(sender) {
+                if !self.is_recovering() && self.is_above_signed_tip(batch.header()) {
+                    self.writers.signed_tip = batch.header().tip();
                     self.chains[sender.index()].ack_next();
                 }
             }
             Record::Ack(ack) => {
-                self.ack_counter = ack.statement.counter;
+                (self.writers.signing_incarnation, self.ack_counter) = ack.statement.version();
                 self.ack_tips(ack.tips.iter_tips());
             }
             Record::PeerAck(ack) => self.recovery.insert_peer_ack(&ack.statement),
@@ -261,8 +247,8 @@ impl DurableState {
 
     /// R4: the highest height of the chain of `sender` that this node has space for.
     pub(crate) fn get_max_pending_height(&self, sender: NodeId) -> Height {
-        let delivered = Tip::from_header(self.get_chain(sender).delivered_header());
-        let is_opening_due = delivered.incarnation < self.get_incarnation(sender);
+        let delivered = self.get_chain(sender).delivered_tip();
+        let is_opening_due = delivered.incarnation < self.get_writer_incarnation(sender);
         let opening_count = if is_opening_due { Committee::MAX_OPENING_COUNT } else { 0 };
         let window_batches = self.committee.limits().window_batches;
         delivered.height + self.committee.max_pending_batches().max(window_batches + opening_count)
@@ -307,6 +293,11 @@ impl DurableState {
 
     pub(crate) fn ack_counter(&self) -> u64 {
         self.ack_counter
+    }
+
+    /// D1: the expiry time by this node's clock.
+    pub(crate) fn local_expiry_unix_ms(&self) -> u64 {
+        self.producer_expiry_unix_ms
     }
 
     pub(crate) fn producer_expiry_unix_ms(&self) -> u64 {

@@ -47,7 +47,7 @@ impl Horizon {
             let Some(header) = get_header(node) else {
                 return Self { height: Height(0), expiry_unix_ms: 0 };
             };
-            // S6: every message of that chain is delivered.
+            // O7: every message of that chain is delivered.
             if node != chain && header.is_closing() {
                 continue;
             }

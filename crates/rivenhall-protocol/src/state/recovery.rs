@@ -15,19 +15,21 @@ use crate::types::incarnation::{IncarnationView, SignedAnnouncement};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RecoveryRecord {
-    /// S3: a higher incarnation of a peer or of this node.
+    /// S3, O4: a higher incarnation of a voter or of a chain.
     Announcement(SignedAnnouncement),
     /// S4: the acked tips of a recovering node, which signs no ack.
     Adoption(Vec<Tip>),
     /// B4: an opening batch supersedes the stored batches of `chain` above `height`.
     Truncation { chain: NodeId, height: Height },
-    /// S5: this node's last batch opens its new incarnation, unless its chain is forked.
+    /// S4: this node has covered the reports of a quorum.
     Completion,
     /// S4: the chains on which this node has not covered the superseded tips of a quorum.
     /// Only the first release ended a recovery with any; a later recovery clears them.
     Unreported(BTreeSet<NodeId>),
     /// D3: `count` conflicts of the firm of `chain` are among the batches that this node has skipped.
     Conflicts { chain: NodeId, count: u64 },
+    /// O7: drops the uncertified batches of a forked chain.
+    BranchChange { chain: NodeId },
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -40,8 +42,9 @@ pub(super) struct RecoveryState {
     /// S5: the acked tips at the end of the last recovery, indexed by chain.
     adopted_tips: Vec<Tip>,
     unreported_chains: BTreeSet<NodeId>,
-    is_own_chain_closed: bool,
-    /// S6: the forks that this node has learned of since its last recovery, so that its tips there
+    /// Only in a checkpoint up to data format 2.
+    pub(super) was_own_chain_closed: bool,
+    /// O7: the forks that this node has learned of since its last recovery, so that its tips there
     /// include all its votes. They are in the trailer of a checkpoint, as is the next field.
     #[serde(skip)]
     pub(super) witnessed_forks: BTreeSet<NodeId>,
@@ -79,53 +82,30 @@ impl DurableState {
         !self.recovery.adopted_tips.is_empty()
     }
 
-    /// S6: whether the chain of `sender` is forked, and so keeps its siblings' fingerprints.
-    pub(crate) fn needs_closing(&self, sender: NodeId) -> bool {
-        let chain = self.get_chain(sender);
-        chain.evidence.is_some()
-            && self.committee.get_firm_of(sender).len() > 1
-            && !chain.delivered_header().is_some_and(|header| header.is_closing())
-    }
-
-    /// S6: whether this node's tip of a forked chain may be a report, or a vote for a closing batch.
-    /// A recovery adopts no tip of a chain that it knows to be forked (S4).
-    pub(super) fn can_help_closing(&self, sender: NodeId) -> bool {
-        let has_every_vote = if sender == self.node {
-            self.is_own_chain_closed()
-        } else {
-            !self.has_recovered() || self.recovery.witnessed_forks.contains(&sender)
-        };
-        has_every_vote && !self.is_recovering() && self.committee.get_firm_of(sender).len() > 1
-    }
-
-    /// B7, S6: whether this node's acks list the chain as forked.
-    fn is_listed_as_forked(&self, sender: NodeId) -> bool {
-        let (chain, tip) = (self.get_chain(sender), self.get_chain(sender).acked_tip());
-        let is_tip_closing = || {
-            let pending = chain.get_pending(tip.height).map(|batch| &*batch.header);
-            pending
-                .or(chain.delivered_header())
-                .is_some_and(|it| it.tip() == tip && it.is_closing())
-        };
-        chain.evidence.is_some()
-            && !(self.can_help_closing(sender) && (self.is_superseded(sender) || is_tip_closing()))
+    /// O7: whether this node may report a forked chain, and vote for a handover there. A recovery
+    /// covers no tip of a chain that it knows to be forked (S4).
+    pub(crate) fn has_witnessed_fork(&self, chain: NodeId) -> bool {
+        (!self.has_recovered() || self.recovery.witnessed_forks.contains(&chain))
+            && !self.is_recovering()
+            && self.committee.get_firm_of(chain).len() > 1
     }
 
     pub(super) fn apply_recovery(&mut self, record: &RecoveryRecord) {
         match record {
             RecoveryRecord::Announcement(announcement) => {
-                self.recovery.announcements.insert(announcement.node, announcement.clone());
+                let announcements = match announcement.incarnation.get_writer() {
+                    Some(_) => &mut self.writers.announcements,
+                    None => &mut self.recovery.announcements,
+                };
+                announcements.insert(announcement.node, announcement.clone());
             }
+            RecoveryRecord::BranchChange { chain } => self.apply_branch_change(*chain),
             RecoveryRecord::Adoption(tips) => self.ack_tips(tips.iter().copied()),
             RecoveryRecord::Truncation { chain, height } => {
                 self.chains[chain.index()].truncate(*height);
             }
             RecoveryRecord::Completion => {
-                let chain = &mut self.chains[self.node.index()];
-                self.recovery.is_own_chain_closed = chain.evidence.is_some();
-                if chain.evidence.is_none() {
-                    chain.ack_next();
-                }
+                self.reset_signed_tip();
                 self.recovery.is_recovering = false;
                 self.recovery.adopted_tips = self.acked_tips().collect();
             }
@@ -141,23 +121,12 @@ impl DurableState {
         self.recovery.is_recovering
     }
 
-    /// B7: whether a recovery has found this node's chain forked. The node then signs only a
-    /// closing batch (S6), and delivers that chain like any other.
-    pub(crate) fn is_own_chain_closed(&self) -> bool {
-        self.recovery.is_own_chain_closed
-    }
-
-    /// B1: whether `chain` is this node's, and its log has every batch that it has sent.
-    pub(crate) fn has_every_batch(&self, chain: NodeId) -> bool {
-        chain == self.node && !self.is_recovering() && !self.is_own_chain_closed()
-    }
-
     /// S4: the chains on which this node's recovery is unfinished.
     pub fn unreported_chains(&self) -> &BTreeSet<NodeId> {
         &self.recovery.unreported_chains
     }
 
-    /// The highest incarnation that `node` is proven to have announced.
+    /// The highest voter incarnation that `node` is proven to have announced.
     pub fn get_incarnation(&self, node: NodeId) -> Incarnation {
         self.recovery.announcements.get(&node).map_or(Incarnation(0), |it| it.incarnation)
     }
@@ -177,7 +146,8 @@ impl DurableState {
     /// What an ack of this node would state about `chain`.
     pub(crate) fn get_tip_entry(&self, chain: NodeId) -> TipEntry {
         let tip = self.get_chain(chain).acked_tip();
-        let superseded_by = Some(self.get_incarnation(chain)).filter(|&it| it > tip.incarnation);
+        let superseded_by =
+            Some(self.get_writer_incarnation(chain)).filter(|&it| it > tip.incarnation);
         let is_forked = self.is_listed_as_forked(chain);
         let is_unreported = self.unreported_chains().contains(&chain);
         TipEntry { tip, status: TipStatus { superseded_by, is_forked, is_unreported } }
@@ -207,7 +177,7 @@ impl DurableState {
         let is_unsettled = |&((node, chain), tip): &((NodeId, &Chain), &Tip)| {
             chain.delivered_height() < tip.height
                 && chain.evidence.is_none()
-                && tip.incarnation >= self.get_incarnation(node)
+                && tip.incarnation >= self.get_writer_incarnation(node)
         };
         let chains = self.committee.node_ids().zip(&self.chains);
         chains.zip(&self.recovery.adopted_tips).filter(is_unsettled).map(|((node, _), _)| node)

@@ -43,10 +43,19 @@ impl DurableState {
     ) -> bool {
         let chain = self.get_chain(sender);
         let Some(batch) = chain.get_next_unacked() else { return false };
-        // B7, S6: a forked chain gets no vote, other than for a closing batch.
-        let is_report = batch.header.incarnation < self.get_incarnation(sender);
+        // B7, O7: a forked chain gets no vote, other than for a handover.
+        let is_report = batch.header.incarnation < self.get_writer_incarnation(sender);
+        let has_siblings = || self.committee.get_firm_of(sender).len() > 1;
         if chain.evidence.is_some()
-            && !(self.can_help_closing(sender) && (is_report || batch.header.is_closing()))
+            && !((is_report || batch.header.is_handover()) && has_siblings())
+        {
+            return false;
+        }
+        // O6: a writer's other batches wait for the delivery of its opening.
+        let incarnation = batch.header.incarnation;
+        if incarnation.get_writer().is_some()
+            && incarnation > chain.delivered_tip().incarnation
+            && !batch.header.is_opening()
         {
             return false;
         }
@@ -98,11 +107,6 @@ impl DurableState {
             is_own_firm: self.committee.get_firm_of(sender).contains(&self.node),
             ..Delivery::new(&batch.header, batch.index, proof)
         })
-    }
-
-    /// S3: whether `sender` has announced a higher incarnation than that of its acked tip.
-    pub(crate) fn is_superseded(&self, sender: NodeId) -> bool {
-        self.get_chain(sender).acked_tip().incarnation < self.get_incarnation(sender)
     }
 
     /// S5: whether every stored batch of `sender` is acked and superseded. Only an opening can then

@@ -1,16 +1,16 @@
 //! A pending batch against the other chains of its firm: reused numbers (D2), copies (D3), and the
 //! limits on what those chains keep alive (D4).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::DurableState;
 use crate::state::chain::PendingBatch;
-use crate::state::copies::{Copies, CopySearch, LowestNumbers, Overlap, find_overlaps};
+use crate::state::copies::{Copies, CopySearch, Overlap, find_overlaps};
 use crate::state::producers::Horizon;
 use crate::types::chain_vector::Position;
-use crate::types::header::{Slot, get_producer_expiry};
-use crate::types::ids::{Height, LogIndex, NodeId, Sequence};
+use crate::types::header::get_producer_expiry;
+use crate::types::ids::{Height, NodeId, Sequence};
 use crate::types::names::{ProducerKey, ProducerName};
 use crate::types::outline::Outline;
 use crate::types::summary::ProducerRun;
@@ -59,131 +59,28 @@ impl DurableState {
 
     /// D6: the producer's highest used number on the chains of the siblings of `node`.
     pub(crate) fn get_sibling_number(&self, node: NodeId, producer: ProducerKey) -> u64 {
-        self.compute_sibling_number(node, producer, |_| false)
+        let numbers =
+            self.committee.list_siblings(node).map(|it| self.get_used_number(it, producer));
+        numbers.fold(0, u64::max)
     }
 
-    /// D6: the number in this node's response to `peer`. It omits the undelivered batches of a chain
-    /// whose acked tip is within `known_slots`, because `peer` gives their numbers no other content.
-    pub(crate) fn get_claimed_number(
-        &self,
-        peer: NodeId,
-        producer: ProducerKey,
-        known_slots: &[(NodeId, Slot)],
-    ) -> u64 {
-        self.compute_sibling_number(peer, producer, |sibling| {
-            let acked_slot = self.get_chain(sibling).acked_tip().slot();
-            known_slots.iter().any(|&(chain, slot)| chain == sibling && acked_slot <= slot)
-        })
-    }
-
-    /// Like [`Self::get_sibling_number`], without the undelivered batches of a chain that `is_omitted`.
-    pub(crate) fn compute_sibling_number(
-        &self,
-        node: NodeId,
-        producer: ProducerKey,
-        is_omitted: impl Fn(NodeId) -> bool,
-    ) -> u64 {
-        let get_number = |sibling| {
-            if is_omitted(sibling) {
-                self.get_chain(sibling).get_delivered_number(producer)
-            } else {
-                self.get_used_number(sibling, producer)
-            }
-        };
-        self.committee.list_siblings(node).map(get_number).fold(0, u64::max)
-    }
-
-    /// D6: a sibling's acked and superseded batch that uses this node's next number of `producer`.
-    pub(crate) fn find_superseded_batch(&self, producer: ProducerKey) -> Option<LogIndex> {
-        let siblings = self.committee.list_siblings(self.node);
-        siblings.filter(|&sibling| self.is_superseded(sibling)).find_map(|sibling| {
-            let reached_number = self.get_reached_number(self.node, self.node, producer);
-            if self.get_used_number(sibling, producer) <= reached_number {
-                return None;
-            }
-            let has_next_number =
-                |run: &ProducerRun| run.producer == producer && run.last_number() > reached_number;
-            let mut batches = self.get_chain(sibling).pending_batches();
-            batches.find(|it| it.summary.runs.iter().any(has_next_number)).map(|it| it.index)
-        })
+    /// O5: the sibling whose chain has a higher number of `producer` than any other of the firm.
+    pub(crate) fn find_last_sibling(&self, producer: ProducerKey) -> Option<NodeId> {
+        let get_number = |&node: &NodeId| self.get_chain(node).get_acked_number(producer);
+        let sibling = self.committee.list_siblings(self.node).max_by_key(get_number);
+        sibling.filter(|it| get_number(it) > get_number(&self.node))
     }
 
     /// D6: the producer's highest number that this node has acked on the chain of `sender`. A forked
-    /// batch counts only once delivered, which it may never be. A superseded one counts until the
-    /// opening certifies or drops it (S5), but only below a conflict, where its copies end.
+    /// batch counts only once delivered, which it may never be. A superseded one counts until an
+    /// opening certifies or drops it (S5, O5).
     pub(crate) fn get_used_number(&self, sender: NodeId, producer: ProducerKey) -> u64 {
         let chain = self.get_chain(sender);
         if chain.evidence.is_some() {
             chain.get_delivered_number(producer)
-        } else if let Some(number) = self.find_superseded_conflict(sender, producer) {
-            number - 1
         } else {
             chain.get_acked_number(producer)
         }
-    }
-
-    /// The acked and undelivered batches of `sender`, if they are superseded.
-    fn list_superseded_batches(&self, sender: NodeId) -> impl Iterator<Item = &PendingBatch> {
-        let chain = self.get_chain(sender);
-        let max_height = self.is_superseded(sender).then(|| chain.acked_tip().height);
-        chain.pending_batches().take_while(move |it| Some(it.header.height) <= max_height)
-    }
-
-    /// D6: the number from which no superseded message of `producer` on the chain of `sender` may be
-    /// copied. A copy would precede a message that only the opening can deliver.
-    pub(crate) fn find_superseded_conflict(
-        &self,
-        sender: NodeId,
-        producer: ProducerKey,
-    ) -> Option<u64> {
-        self.list_superseded_batches(sender)
-            .find_map(|it| it.findings.copies.conflicts.get(producer))
-    }
-
-    /// D6: records that a message in the superseded batch at `index` requires a conflicting one.
-    pub(crate) fn insert_superseded_conflict(
-        &mut self,
-        (sender, index): (NodeId, LogIndex),
-        producer: ProducerKey,
-        number: u64,
-    ) {
-        let batch = self.list_superseded_batches(sender).find(|it| it.index == index);
-        if let Some(height) = batch.map(|it| it.header.height) {
-            self.get_pending_mut(sender, height).findings.copies.conflicts.insert(producer, number);
-        }
-    }
-
-    /// D6: compares the siblings' superseded messages with those that are delivered or in this node's
-    /// chain. Returns the numbers from which that awaits a search.
-    pub(crate) fn compare_superseded_batches(&mut self) -> LowestNumbers {
-        let own_outlines = Vec::from_iter(self.own_chain().pending_batches().map(create_outline));
-        let mut own_runs = BTreeMap::<_, Vec<_>>::new();
-        for outline in &own_outlines {
-            for run in &outline.runs {
-                own_runs.entry(run.producer).or_default().push((outline, run));
-            }
-        }
-        let siblings = self.committee.list_siblings(self.node);
-        let batches = siblings.flat_map(|sibling| self.list_superseded_batches(sibling));
-        let mut uncompared = LowestNumbers::default();
-        for outline in Vec::from_iter(batches.map(create_outline)) {
-            self.check_copies(outline.chain, outline.height);
-            let overlaps = self.list_overlaps(outline.chain, &outline.runs);
-            let findings = &mut self.get_pending_mut(outline.chain, outline.height).findings;
-            let searched_overlaps = BTreeSet::from_iter(&findings.overlaps);
-            for overlap in overlaps.iter().filter(|it| !searched_overlaps.contains(it)) {
-                let run = outline.runs[overlap.run_index];
-                uncompared.insert(run.producer, run.first_number);
-            }
-            let mut copies = Copies::default();
-            for run in &outline.runs {
-                for &own_run in own_runs.get(&run.producer).into_iter().flatten() {
-                    copies.compare_runs((&outline, run), own_run);
-                }
-            }
-            findings.copies.conflicts.merge(copies.conflicts);
-        }
-        uncompared
     }
 
     fn list_overlaps(&self, sender: NodeId, runs: &[ProducerRun]) -> Vec<Overlap> {
@@ -236,7 +133,6 @@ impl DurableState {
             findings.searched.is_none() && copies.concurrent_overlap_count < search.overlaps.len();
         findings.copies.duplicates.extend(copies.duplicates);
         findings.copies.conflict_count += copies.conflict_count;
-        findings.copies.conflicts.merge(copies.conflicts);
         (findings.overlaps, findings.searched) = (search.overlaps, Some(search.until));
         findings.is_searching = false;
     }

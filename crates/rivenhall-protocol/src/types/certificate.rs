@@ -55,7 +55,7 @@ impl Certificate {
             let incarnation = self.acks[0].tip.incarnation;
             check(ack.tip.incarnation == incarnation, "the tips have different incarnations")?;
         }
-        verify_quorum(&self.acks, first.sender, TipStatus::VOTE, committee)?;
+        verify_acks(&self.acks, committee.quorum(), first.sender, TipStatus::VOTE, committee)?;
         Ok(VerifiedCertificate(self))
     }
 
@@ -70,15 +70,16 @@ impl Certificate {
     }
 }
 
-/// Checks that `acks` are entries with `status` for `chain` from q nodes, of which none is
+/// Checks that `acks` are entries with `status` for `chain` from `expected_count` nodes, of which none is
 /// superseded (B8).
-pub(crate) fn verify_quorum(
+pub(crate) fn verify_acks(
     acks: &[AckProof],
+    expected_count: usize,
     chain: NodeId,
     status: TipStatus,
     committee: &Committee,
 ) -> Result<(), PeerFault> {
-    check(acks.len() == committee.quorum(), "the ack count differs from the quorum")?;
+    check(acks.len() == expected_count, "the ack count differs from the quorum")?;
     let statements = acks.iter().map(|ack| &ack.statement);
     let signers: BTreeMap<_, _> =
         statements.clone().map(|statement| (statement.signer, statement.version().0)).collect();

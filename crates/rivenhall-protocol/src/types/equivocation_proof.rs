@@ -39,8 +39,8 @@ impl EquivocationProof {
         Self {
             format_version: FORMAT_VERSION,
             committee_digest: committee.digest(),
-            node: evidence.sender(),
-            firm: committee.firm_name(evidence.sender()).into(),
+            node: evidence.signer(),
+            firm: committee.firm_name(evidence.signer()).into(),
             evidence,
         }
     }
@@ -52,7 +52,7 @@ impl EquivocationProof {
         let (actual, expected) = (self.committee_digest, committee.digest());
         ensure(actual == expected, EvidenceError::Committee { actual, expected })?;
         self.evidence.verify(committee)?;
-        let signer = self.evidence.sender();
+        let signer = self.evidence.signer();
         let is_signer = self.node == signer && self.firm == committee.firm_name(signer);
         ensure(is_signer, EvidenceError::Signer(signer))
     }

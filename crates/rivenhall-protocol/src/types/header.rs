@@ -18,6 +18,7 @@ pub(crate) type Slot = (Incarnation, Height);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeaderFields {
     pub epoch: u64,
+    /// The chain. Only a handover has another signer.
     pub sender: NodeId,
     pub incarnation: Incarnation,
     pub height: Height,
@@ -41,7 +42,7 @@ impl Hashable for HeaderFields {
 
 impl Signable for HeaderFields {
     fn signer(&self) -> NodeId {
-        self.sender
+        HeaderFields::signer(self)
     }
 
     fn epoch(&self) -> u64 {
@@ -50,7 +51,7 @@ impl Signable for HeaderFields {
 }
 
 impl HeaderFields {
-    /// S6: the expiry time of a closing batch, after which its chain can use no producer.
+    /// O7: the expiry time of a closing batch, after which its chain can use no producer.
     pub const CLOSING_EXPIRY_UNIX_MS: u64 = u64::MAX;
 
     /// The header of an empty batch that extends `parent`, or starts the chain of `sender`.
@@ -84,7 +85,18 @@ impl HeaderFields {
         self.message_count == 0 && self.body_bytes > 0
     }
 
-    /// S6: whether no message can follow this batch in its chain.
+    /// O4
+    #[inline]
+    pub fn signer(&self) -> NodeId {
+        self.incarnation.get_writer().unwrap_or(self.sender)
+    }
+
+    /// O5: whether a sibling has signed this batch. A valid one is an opening.
+    pub fn is_handover(&self) -> bool {
+        self.signer() != self.sender
+    }
+
+    /// O7: whether no message can follow this batch in its chain.
     pub fn is_closing(&self) -> bool {
         self.is_opening() && self.producer_expiry_unix_ms == Self::CLOSING_EXPIRY_UNIX_MS
     }
@@ -104,7 +116,9 @@ impl HeaderFields {
     pub(crate) fn validate(&self, committee: &Committee) -> Result<(), PeerFault> {
         let check = |condition, rule| ensure(condition, PeerFault::Header(rule));
         let limits = committee.limits();
-        committee.check_member(self.sender)?;
+        self.incarnation.check_writer(self.sender, committee)?;
+        // O5: so only an opening can follow a handover, and a message's ID names the node that signed it.
+        check(!self.is_handover() || self.is_opening(), "a sibling can sign only an opening")?;
         check(self.dependencies.chain_count() == committee.size(), "wrong dependency count")?;
         check(self.dependencies[self.sender] < self.height, "it depends on itself")?;
         check((1..u64::MAX / 2).contains(&self.first_sequence.0), "first_sequence out of range")?;
@@ -177,7 +191,7 @@ impl Tip {
     }
 }
 
-/// B7: two different headers that one sender signed for one incarnation, either at one height
+/// B7: two different headers of one chain and incarnation, and so of one signer, either at one height
 /// or with the higher one as that incarnation's opening.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Evidence(Box<[SignedHeader; 2]>);
@@ -188,8 +202,14 @@ impl Evidence {
         is_conflict(first, second).then(|| Self(Box::new([first.clone(), second.clone()])))
     }
 
+    /// The forked chain.
     pub fn sender(&self) -> NodeId {
         self.0[0].sender
+    }
+
+    /// O7: the accused node.
+    pub fn signer(&self) -> NodeId {
+        self.0[0].signer()
     }
 
     pub fn headers(&self) -> &[SignedHeader; 2] {

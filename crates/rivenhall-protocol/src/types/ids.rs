@@ -35,7 +35,8 @@ define_integer! {
     Sequence(u64)
 }
 define_integer! {
-    /// Rises whenever a node starts to recover from the loss of its disk (B8).
+    /// Rises whenever a node starts to recover from the loss of its disk (B8), or a chain gets a
+    /// new writer (O4).
     Incarnation(u64)
 }
 define_integer! {

@@ -1,4 +1,12 @@
-//! Incarnations: how a node that lost its disk disowns what it may have signed (B8, S3).
+//! Incarnations. A voter's disowns what its node may have signed before a disk loss (B8, S3). A
+//! writer's gives one node of a firm the right to extend one chain (O4).
+//!
+//! | Bits  | 63 | 62 to 40 | 39 to 28 | 27 to 1 | 0 |
+//! |-------|----|----------|----------|---------|---|
+//! | Voter  | 0 | round    | nonce    | nonce   | final |
+//! | Writer | 1 | round    | writer   | nonce   | nonce |
+//!
+//! A chain that never had a writer incarnation follows the voter incarnations of its node.
 
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +18,9 @@ use crate::types::ids::{Incarnation, NodeId};
 
 const NONCE_BITS: u32 = 40;
 const FINAL_BIT: u64 = 1;
+const WRITER_FLAG: u64 = 1 << 63;
+const WRITER_NONCE_BITS: u32 = 28;
+const _: () = assert!(Committee::MAX_SIZE <= 1 << (NONCE_BITS - WRITER_NONCE_BITS));
 
 impl Incarnation {
     /// S3: a recovery announces this many consecutive rounds, and opens the last.
@@ -17,7 +28,7 @@ impl Incarnation {
 
     /// The part above the random bits.
     pub fn round(self) -> u64 {
-        self.0 >> NONCE_BITS
+        (self.0 & !WRITER_FLAG) >> NONCE_BITS
     }
 
     /// How many recoveries the node has started. Interrupted ones may not count.
@@ -30,6 +41,33 @@ impl Incarnation {
     pub fn create_successor(self, nonce: u128) -> Self {
         let nonce_mask = (1 << NONCE_BITS) - 1;
         Self((self.0 | nonce_mask).saturating_add(1) | (nonce as u64 & nonce_mask))
+    }
+
+    /// O4: an incarnation of `writer` above this one. `None` in the last round.
+    pub fn create_for_writer(self, writer: NodeId, nonce: u128) -> Option<Self> {
+        let base = if self.get_writer().is_some() { self.0 } else { WRITER_FLAG };
+        let round_bits = (base | ((1 << NONCE_BITS) - 1)).checked_add(1)?;
+        let nonce_bits = nonce as u64 & ((1 << WRITER_NONCE_BITS) - 1);
+        Some(Self(round_bits | u64::from(writer.0) << WRITER_NONCE_BITS | nonce_bits))
+    }
+
+    /// O4: the node that signs under this incarnation. `None` for a voter's.
+    #[inline]
+    pub fn get_writer(self) -> Option<NodeId> {
+        let writer = (self.0 & ((1 << NONCE_BITS) - 1)) >> WRITER_NONCE_BITS;
+        (self.0 & WRITER_FLAG != 0).then_some(NodeId(writer as u16))
+    }
+
+    /// O4: only a node of its firm may write `chain`.
+    pub(crate) fn check_writer(
+        self,
+        chain: NodeId,
+        committee: &Committee,
+    ) -> Result<(), PeerFault> {
+        committee.check_member(chain)?;
+        let is_allowed =
+            self.get_writer().is_none_or(|it| committee.get_firm_of(chain).contains(&it));
+        ensure(is_allowed, PeerFault::Header("the writer is not a node of the chain's firm"))
     }
 
     /// S2: whether the recovery that has announced this incarnation may sign under it.
@@ -45,12 +83,19 @@ impl Incarnation {
 
 pub type SignedAnnouncement = Signed<Announcement>;
 
-/// S3: `node` supersedes its incarnations below this one.
+/// S3, O4: supersedes the lower incarnations of the voter `node` or of its chain.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Announcement {
     pub epoch: u64,
     pub node: NodeId,
     pub incarnation: Incarnation,
+}
+
+impl SignedAnnouncement {
+    pub(crate) fn verify(&self, committee: &Committee) -> Result<(), PeerFault> {
+        self.incarnation.check_writer(self.node, committee)?;
+        self.verify_signature(committee)
+    }
 }
 
 impl Hashable for Announcement {
@@ -59,7 +104,7 @@ impl Hashable for Announcement {
 
 impl Signable for Announcement {
     fn signer(&self) -> NodeId {
-        self.node
+        self.incarnation.get_writer().unwrap_or(self.node)
     }
 
     fn epoch(&self) -> u64 {

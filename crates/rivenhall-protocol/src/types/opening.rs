@@ -8,9 +8,9 @@ use crate::membership::committee::Committee;
 use crate::types::ack::AckProof;
 use crate::types::ack_tips::TipStatus;
 use crate::types::batch::Batch;
-use crate::types::certificate::verify_quorum;
+use crate::types::certificate::verify_acks;
 use crate::types::error::{PeerFault, ensure};
-use crate::types::header::{HeaderFields, SignedHeader, Slot, Tip};
+use crate::types::header::{Evidence, HeaderFields, SignedHeader, Slot, Tip};
 use crate::types::ids::{Height, Incarnation};
 use crate::types::incarnation::SignedAnnouncement;
 use crate::wire::codec;
@@ -21,12 +21,17 @@ pub struct Opening {
     pub parent_incarnation: Incarnation,
     /// The sender's chain in acks of q nodes that name the announced incarnation.
     pub acks: Vec<AckProof>,
+    /// O7: replaces the ack of the node that it accuses, which could have reported anything. It is
+    /// encoded after the other fields, and only if present.
+    #[serde(skip)]
+    pub evidence: Option<Evidence>,
 }
 
 impl Opening {
     /// Fills in the incarnation and the `fields` that describe the body, and signs.
     pub fn sign(&self, mut fields: HeaderFields, committee: &Committee, key: &SigningKey) -> Batch {
-        let body = codec::encode(self);
+        let mut body = codec::encode(self);
+        body.extend(self.evidence.iter().flat_map(codec::encode));
         fields.incarnation = self.announcement.incarnation;
         fields.body_bytes = body.len() as u32;
         fields.body_digest = Domain::OPENING.hash(&body);
@@ -52,18 +57,21 @@ impl Opening {
         let check = |condition, rule| ensure(condition, PeerFault::Opening(rule));
         let (header, sender) = (&batch.header, batch.header.sender);
         check(Domain::OPENING.hash(&batch.body) == header.body_digest, "wrong body_digest")?;
-        let opening: Self = codec::decode(&batch.body)?;
+        let (mut opening, trailer) = postcard::take_from_bytes::<Self>(&batch.body)?;
+        opening.evidence = (!trailer.is_empty()).then(|| codec::decode(trailer)).transpose()?;
         let announced = (opening.announcement.node, opening.announcement.incarnation);
         check(announced == (sender, header.incarnation), "another incarnation is announced")?;
         let is_above = |ack: &AckProof| ack.tip.slot() > opening.get_parent_slot(header);
         check(!opening.acks.iter().any(is_above), "a tip is above the parent")?;
         opening.announcement.verify_signature(committee)?;
-        verify_quorum(
-            &opening.acks,
-            sender,
-            TipStatus::new_superseded(header.incarnation),
-            committee,
-        )?;
+        if let Some(evidence) = &opening.evidence {
+            let is_accused = |ack: &AckProof| ack.statement.signer == evidence.signer();
+            check(!opening.acks.iter().any(is_accused), "the accused node counts twice")?;
+            evidence.verify(committee)?;
+        }
+        let ack_count = committee.quorum() - usize::from(opening.evidence.is_some());
+        let status = TipStatus::new_superseded(header.incarnation);
+        verify_acks(&opening.acks, ack_count, sender, status, committee)?;
         Ok(opening)
     }
 }

@@ -90,6 +90,8 @@ pub enum SessionEvent {
     Compare(Comparison),
     /// At most one per session. Receipts of earlier messages may still follow.
     Refused(Refusal),
+    /// O6: the last event. The messages without a receipt may or may not be delivered.
+    Aborted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -187,7 +189,8 @@ pub enum RefusalReason {
     #[error("{0}")]
     Recovering(Phase),
     #[error(
-        "the node's key has signed two histories, so no peer acks its messages; use another node"
+        "a key of the node's firm has signed two histories of its chain, so no peer acks its \
+         messages; use another node"
     )]
     Equivocated,
 }
@@ -205,7 +208,9 @@ pub enum Phase {
     )]
     Recovering { covered_count: usize, required_count: usize },
     /// The node acks, and does not publish yet.
-    #[error("the node is finishing its recovery: {chain_count} chains have batches to deliver")]
+    #[error(
+        "the node is finishing a recovery or a takeover: {chain_count} chains have batches to deliver"
+    )]
     Settling { chain_count: usize },
     #[error("the node is active")]
     Active,

@@ -3,12 +3,8 @@
 //! The driver answers every query exactly once, after any delay and in any order, unless the node
 //! stops first. It has no limit of its own, so each component bounds its outstanding queries.
 
-use std::sync::Arc;
-
 use crate::state::copies::{Copies, CopySearch};
 use crate::state::record::Record;
-use crate::types::batch::VerifiedBatch;
-use crate::types::ids::LogIndex;
 use crate::types::outline::OutlineSet;
 use crate::types::range::{Rebuild, RebuildOutcome};
 use crate::types::snapshot::Snapshot;
@@ -19,8 +15,6 @@ use crate::wire::snapshot_message::{Attestation, ChunkId};
 pub enum Query {
     /// D2, D3
     FindCopies(Box<CopySearch>),
-    /// D6: an undelivered batch.
-    LoadBatch(LogIndex),
     /// G5: a chunk for a peer.
     Attest(ChunkId),
     /// G5: makes attested outlines durable.
@@ -35,7 +29,6 @@ pub enum Query {
 #[derive(Clone, Debug)]
 pub enum Answer {
     FindCopies(Box<CopySearch>, Option<Copies>),
-    LoadBatch(LogIndex, Option<Arc<VerifiedBatch>>),
     Attest(Option<Attestation>),
     StoreOutlines {
         is_stored: bool,

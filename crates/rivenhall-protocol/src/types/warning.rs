@@ -68,6 +68,11 @@ pub enum LimitKind {
     StoredProducers,
 }
 
+impl LimitUsage {
+    /// D4: the use of a limit from which `status` warns.
+    pub(crate) const WARNING_PERCENT: u64 = 25;
+}
+
 impl fmt::Display for LimitUsage {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { chain, kind, count, limit, holder } = self;

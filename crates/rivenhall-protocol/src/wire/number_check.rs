@@ -3,8 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::types::error::{PeerFault, ensure};
-use crate::types::header::Slot;
-use crate::types::ids::NodeId;
+use crate::types::ids::Incarnation;
 use crate::types::names::ProducerKey;
 use crate::types::output::SessionId;
 
@@ -33,8 +32,8 @@ pub enum NumberCheck {
         round: CheckRound,
         kind: CheckKind,
         producers: Vec<(SessionId, ProducerKey)>,
-        /// The requester's superseded siblings, and up to which slot it knows their batches itself.
-        known_slots: Vec<(NodeId, Slot)>,
+        /// The requester's writer incarnation. A later opening ends what it is granted (O5).
+        incarnation: Incarnation,
     },
     /// Grants what the request has asked for.
     Response { round: CheckRound, numbers: Vec<(SessionId, u64)> },
@@ -62,7 +61,7 @@ impl NumberCheck {
 
     pub(crate) fn validate(self) -> Result<Self, PeerFault> {
         let entry_count = match &self {
-            Self::Request { producers, known_slots, .. } => producers.len().max(known_slots.len()),
+            Self::Request { producers, .. } => producers.len(),
             Self::Response { numbers, .. } | Self::Denied { numbers, .. } => numbers.len(),
         };
         ensure(entry_count <= Self::MAX_ENTRIES, postcard::Error::DeserializeBadEncoding)?;

@@ -57,7 +57,7 @@ pub struct Statements {
 impl RecoveryMessage {
     pub(crate) fn verify(&self, committee: &Committee) -> Result<(), PeerFault> {
         match self {
-            Self::Announcement(announcement) => announcement.verify_signature(committee),
+            Self::Announcement(announcement) => announcement.verify(committee),
             Self::Request { .. } => Ok(()),
             Self::Response { statements, .. } => statements.verify(committee),
             Self::Release(proof) => proof.verify(committee),
@@ -79,11 +79,11 @@ impl RecoveryMessage {
 impl Statements {
     fn verify(&self, committee: &Committee) -> Result<(), PeerFault> {
         let Self { ack, header, announcements, evidence } = self;
-        let is_bounded = announcements.len().max(evidence.len()) <= committee.size();
+        let is_bounded = announcements.len().div_ceil(2).max(evidence.len()) <= committee.size();
         ensure(is_bounded, postcard::Error::DeserializeBadEncoding)?;
         ack.iter().try_for_each(|ack| ack.verify_signature(committee))?;
         header.iter().try_for_each(|header| header.verify_signature(committee))?;
-        announcements.iter().try_for_each(|it| it.verify_signature(committee))?;
+        announcements.iter().try_for_each(|it| it.verify(committee))?;
         evidence.iter().try_for_each(|evidence| evidence.verify(committee))
     }
 }

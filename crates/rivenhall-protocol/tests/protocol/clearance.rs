@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rivenhall_protocol::CheckKind;
+use rivenhall_protocol::{CheckKind, Probe};
 
 use crate::harness::*;
 
@@ -11,11 +11,6 @@ const STEP: Duration = Duration::from_millis(50);
 
 fn create_cluster() -> Cluster {
     Cluster::new(&Fixture::with_firms(7, 2))
-}
-
-fn run_without(cluster: &mut Cluster, absent: usize, duration: Duration) {
-    cluster
-        .run_with_links(duration, |source, destination| ![source, destination].contains(&absent));
 }
 
 /// Node 0 gets nothing but number checks, and nothing from `absent`.
@@ -38,7 +33,12 @@ fn assert_unconfirmed(node: &mut Node, session: u64, number: u64) {
 
 fn create_request(kind: CheckKind) -> NumberCheck {
     let producers = vec![(SessionId(1), "p".parse::<ProducerName>().unwrap().to_key())];
-    NumberCheck::Request { round: CheckRound::default(), kind, producers, known_slots: Vec::new() }
+    NumberCheck::Request {
+        round: CheckRound::default(),
+        kind,
+        producers,
+        incarnation: Incarnation(0),
+    }
 }
 
 /// Submits number 1 on a new session after each refusal, as a client does.
@@ -183,6 +183,15 @@ fn d6_open_session_waits_for_no_check_even_when_its_sibling_fails() {
     }
 }
 
+/// Like `run_without`, and no peer learns of a takeover (O5), which would end the lease early.
+fn run_without_takeover(cluster: &mut Cluster, absent: usize, duration: Duration) {
+    cluster.run_with_network(duration, |source, destination, message| {
+        let is_lost =
+            [source, destination].contains(&absent) || matches!(message, PeerMessage::Recovery(_));
+        (!is_lost).then_some(MILLISECOND)
+    });
+}
+
 #[test]
 fn d7_receipt_waits_for_the_lease_of_a_sibling_that_is_cut_off() {
     for is_silent in [true, false] {
@@ -191,10 +200,10 @@ fn d7_receipt_waits_for_the_lease_of_a_sibling_that_is_cut_off() {
             disconnect_first_node(&mut cluster);
         }
         cluster.nodes[1].submit_numbers(1, 2..=2, "a");
-        run_without(&mut cluster, 0, SECOND);
+        run_without_takeover(&mut cluster, 0, SECOND);
         assert_eq!(cluster.list_sequences(1), [0; 7], "number 2 was sent during the lease");
         assert!(cluster.nodes[1].take_events(1).is_empty());
-        run_without(&mut cluster, 0, SECOND - STEP);
+        run_without_takeover(&mut cluster, 0, SECOND - STEP);
         assert!(has_receipt(&mut cluster.nodes[1], 1));
 
         cluster.nodes[0].submit_numbers(1, 2..=2, "other");
@@ -251,7 +260,7 @@ fn assert_lease_ends_before_receipt(mut cluster: Cluster, first_number: u64, num
             ref events => panic!("unexpected {events:?}"),
         }
         assert!(cluster.nodes[1].now < deadline, "number {number} has no receipt");
-        run_without(&mut cluster, 0, STEP);
+        run_without_takeover(&mut cluster, 0, STEP);
     }
     let height = cluster.nodes[0].get_member(0).stored_height;
     cluster.nodes[0].submit_numbers(1, number..=number, "other");
@@ -265,7 +274,7 @@ fn d7_receipt_of_a_later_number_on_another_session_waits_for_the_lease() {
     cluster.nodes[..2].iter_mut().for_each(|node| node.submit_numbers(1, 2..=2, "a"));
     while cluster.list_sequences(1)[1] == 0 {
         assert!(cluster.nodes[1].now < 3 * SECOND, "number 2 is not delivered");
-        run_without(&mut cluster, 0, STEP);
+        run_without_takeover(&mut cluster, 0, STEP);
     }
     cluster.nodes[1].replica.close_session(SessionId(1));
     assert_lease_ends_before_receipt(cluster, 3, 3);
@@ -607,11 +616,7 @@ fn d6_superseded_batch_keeps_its_numbers_until_the_opening() {
     assert!(matches!(cluster.nodes[1].take_events(1)[..], [SessionEvent::Compare(_)]));
 
     cluster.run_for(20 * SECOND);
-    assert_eq!([0, 1].map(|chain| cluster.list_sequences(chain)), [[1; 4], [1; 4]]);
-    assert_eq!(list_own_messages(&cluster.nodes[1]), ["p/1/a"]);
-    for node in &cluster.nodes {
-        assert_eq!(node.log.list_deliveries().flat_map(|it| &it.duplicates).count(), 1);
-    }
+    assert_eq!([0, 1].map(|chain| cluster.list_sequences(chain)), [[1; 4], [0; 4]]);
 }
 
 /// The messages in the chain of `node`, as `PRODUCER/NUMBER/PAYLOAD`.
@@ -644,11 +649,10 @@ fn d6_sibling_that_never_opens_its_incarnation_blocks_no_producer() {
         node.receive_batches([&first, &second, &third]);
     }
     cluster.nodes[1].submit_numbers(1, 4..=4, "b");
-    run_without(&mut cluster, 0, 2 * SECOND);
+    run_without(&mut cluster, 0, 3 * SECOND);
     assert!(has_receipt(&mut cluster.nodes[1], 1));
-    let expected = ["required/1/a", "p/1/a", "p/2/a", "p/3/a", "p/4/b"];
-    assert_eq!(list_own_messages(&cluster.nodes[1]), expected);
-    assert_eq!(cluster.list_sequences(0), [0; 7]);
+    assert_eq!(list_own_messages(&cluster.nodes[1]), ["p/4/b"]);
+    assert_eq!(cluster.list_sequences(0)[1..], [6; 6]);
 }
 
 /// Node 0 is absent, and node 1 gets nothing but number checks.
@@ -691,14 +695,20 @@ fn d6_opening_that_only_the_sibling_receives_blocks_no_producer() {
     let opening = fixture.create_opening(1, &chain[0], [&chain[0]; 3]);
     cluster.nodes[1]
         .receive_frame(0, &fixture.sign_opening(&opening, &fixture.draft_first(0).sign()));
-    cluster.nodes[1].submit_numbers(1, 1..=1, "other");
-    run_without(&mut cluster, 0, 2 * SECOND);
+    // Node 2 cannot take over, so node 1 has to fetch the dropped batch again.
+    cluster.run_with_network(8 * SECOND, |source, destination, message| {
+        let is_lost = source.min(destination) == 0
+            || (destination == 2 && matches!(message, PeerMessage::Probe(Probe::Response { .. })));
+        (!is_lost).then_some(MILLISECOND)
+    });
+    cluster.nodes[1].submit_numbers(1, 2..=2, "b");
+    run_without(&mut cluster, 0, SECOND);
     assert!(has_receipt(&mut cluster.nodes[1], 1));
-    assert_eq!(cluster.nodes[2].get_member(0).acked_height, Height(2));
+    assert_eq!(cluster.list_sequences(0)[1..], [2; 3]);
 }
 
 #[test]
-fn d6_lagging_node_sends_no_copy_under_a_number_that_has_a_receipt() {
+fn d6_lagging_node_sends_no_superseded_content_under_a_number_that_has_a_receipt() {
     for has_acked_original in [false, true] {
         let fixture = Fixture::with_firms(7, 3);
         let mut cluster = Cluster::new(&fixture);
@@ -721,16 +731,6 @@ fn d6_lagging_node_sends_no_copy_under_a_number_that_has_a_receipt() {
         assert_unconfirmed(&mut cluster.nodes[1], 1, 1);
         assert_eq!(cluster.nodes[1].get_member(1).stored_height, Height(0));
     }
-}
-
-#[test]
-fn d6_batch_that_is_dropped_during_the_check_is_not_copied() {
-    let fixture = Fixture::with_firms(4, 3);
-    let (mut cluster, chain) = create_cluster_with_superseded_chain(&fixture, 2);
-    cluster.nodes[1].submit_numbers(1, 2..=2, "b");
-    cluster.nodes[1].receive_frame(0, &fixture.open_incarnation(1, &chain[0]));
-    run_without(&mut cluster, 0, 2 * SECOND);
-    assert_eq!(cluster.list_sequences(1), [0; 4]);
 }
 
 #[test]

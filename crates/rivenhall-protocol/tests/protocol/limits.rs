@@ -114,7 +114,8 @@ fn d4_sender_warns_and_then_refuses_until_its_silent_sibling_returns() {
     for (session, numbers) in [(1, 1..=16), (2, 17..=64)] {
         let count = *numbers.end();
         cluster.nodes[0].submit_numbers(session, numbers, "a");
-        cluster.run_with_links(3 * SECOND, |source, destination| source != 1 && destination != 1);
+        // Together below the timeout of a takeover (O5).
+        run_without(&mut cluster, 1, 2 * SECOND);
         assert_eq!(cluster.list_sequences(0), [count, 0, count, count]);
         assert_eq!(
             cluster.nodes[3].replica.status_view().get_status().warnings,

@@ -2,19 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use rivenhall_protocol::{Digest, Header, Message, NodeId, Position, VerifiedBatch};
+use rivenhall_protocol::{Header, Message, NodeId, Position, VerifiedBatch};
 
 use super::history::History;
 use super::log_model::LogModel;
 use crate::describe::{describe_batch, describe_heights};
 
-/// B1, B2, D1 and `after`. A message that `is_from_liar` is a copy (D6), and may be forged.
-pub(super) fn check_own_batch(
-    history: &History,
-    log: &LogModel,
-    batch: &VerifiedBatch,
-    is_from_liar: impl Fn(&Digest) -> bool,
-) {
+/// B1, B2, D1, O6 and `after`.
+pub(super) fn check_own_batch(history: &History, log: &LogModel, batch: &VerifiedBatch) {
     let (header, firm) = (batch.header(), history.committee.firm_name(log.node()));
     let description = || describe_batch(header);
     assert!(
@@ -31,8 +26,16 @@ pub(super) fn check_own_batch(
         "B2: {} is above the window, which ends at {window_end}",
         description()
     );
+    let last_delivered = history.get_delivered(header.sender, log.delivered[header.sender]);
+    assert!(
+        header.is_opening()
+            || last_delivered.map(|it| it.header().incarnation).unwrap_or_default()
+                == header.incarnation,
+        "O6: {} is signed before the delivery of its opening",
+        description()
+    );
     let delivered = history.to_cursor(&log.delivered);
-    for fingerprint in batch.fingerprints().iter().filter(|it| !is_from_liar(it)) {
+    for fingerprint in batch.fingerprints() {
         let after = history.after_cursors.get(fingerprint);
         assert!(
             after.is_some_and(|after| delivered.includes(after)),
@@ -59,6 +62,9 @@ pub(super) fn check_link(history: &History, log: &LogModel, header: &Header) {
                 && parent.dependencies.is_within(&header.dependencies)
         }
     };
+    let is_allowed = history.committee.get_firm_of(header.sender).contains(&header.signer())
+        && (header.signer() == header.sender || header.is_opening());
+    assert!(is_allowed, "O4, O5: node {} acks the foreign {}", log.node(), describe_batch(header));
     assert!(is_linked, "B3: node {} acks the malformed {}", log.node(), describe_batch(header));
 }
 

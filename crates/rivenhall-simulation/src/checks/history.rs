@@ -12,7 +12,7 @@ use super::log_model::LogModel;
 use super::numbers::UsedNumbers;
 use crate::describe::describe_batch;
 
-/// The rule of a kind of statement, its signer and incarnation, and its height or counter.
+/// The rule of a kind of statement, its chain or signer and its incarnation, and its height or counter.
 pub(super) type StatementSlot = (&'static str, NodeId, Incarnation, u64);
 
 pub(crate) struct History {
@@ -39,6 +39,8 @@ pub(crate) struct History {
     /// that batch was shown.
     pub(crate) has_disk_loss: bool,
     pub(crate) is_consumer_abandoned: bool,
+    /// O7: the firms in which a liar has forked an honest node's chain.
+    pub(crate) stopped_firms: BTreeSet<String>,
     /// The faulty nodes that an honest node has ever abandoned.
     pub(crate) abandoned_liars: BTreeSet<NodeId>,
     /// The honest node that the operators have abandoned, even if they have reinstated it since.
@@ -81,6 +83,7 @@ impl History {
             shown_before_loss: vec![Position::default(); committee.size()],
             has_disk_loss: false,
             is_consumer_abandoned: false,
+            stopped_firms: BTreeSet::new(),
             abandoned_liars: BTreeSet::new(),
             abandoned_node: None,
             has_requested_rejoin: false,

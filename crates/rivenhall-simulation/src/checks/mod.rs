@@ -147,15 +147,16 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
     let log = &world.machines[machine].log;
     match record {
         Record::Batch(batch) => {
+            let is_new = !history.batches.contains_key(&batch.header().digest());
             history.insert_batch(batch);
-            if batch.header().sender == log.node() && !log.replayed_state.is_recovering() {
-                let copies = numbers::list_superseded_messages(history, log);
-                let is_from_liar = |it: &_| copies.get(it).is_some_and(|&it| config.is_faulty(it));
-                batches::check_own_batch(history, log, batch, is_from_liar);
-                let has_copy = batch.fingerprints().iter().any(|it| copies.contains_key(it));
-                coverage.add_events("D6: copy of a superseded message", has_copy.into());
+            // A node can fetch a batch of its own again, after a disk loss or a handover.
+            if batch.header().signer() == log.node()
+                && is_new
+                && !log.replayed_state.is_recovering()
+            {
+                batches::check_own_batch(history, log, batch);
                 coverage.add_events("D4: empty batch sent", batch.body().is_empty().into());
-                numbers::check_sent_numbers(world, batch, &copies);
+                numbers::check_sent_numbers(world, batch);
             }
         }
         Record::Ack(ack) if ack.signer() == log.node() => {
@@ -171,6 +172,14 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
         }
         Record::Delivery(delivery) => {
             deliveries::check_delivery(history, log, delivery, config.faulty_nodes.len());
+            let known = history.get_delivered(delivery.chain, delivery.height);
+            if let Some(header) = known.map(|it| it.header()).filter(|it| it.is_handover()) {
+                let is_recovering = world.machines.iter().any(|it| it.disk_loss.is_some());
+                coverage.count("O5: handover delivered");
+                coverage
+                    .add_events("O5: handover delivered during a recovery", is_recovering.into());
+                coverage.add_events("O7: closing handover delivered", header.is_closing().into());
+            }
         }
         Record::Skip(skip) => {
             coverage.count("G5: chain skips to a snapshot");
@@ -179,8 +188,12 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
         Record::ProducerExpiry(_) => coverage.count("D1: expiry time moved"),
         Record::Evidence(evidence) => {
             coverage.count("B7: evidence stored");
-            let sender = evidence.sender();
-            assert!(config.is_faulty(sender), "B7: evidence accuses the honest node {sender}");
+            let signer = evidence.signer();
+            assert!(config.is_faulty(signer), "B7, O7: evidence accuses the honest node {signer}");
+            if !config.is_faulty(evidence.sender()) {
+                coverage.count("O7: honest node's chain forked by its sibling");
+                history.stopped_firms.insert(history.committee.firm_name(signer).into());
+            }
         }
         Record::Recovery(RecoveryRecord::Completion) => {
             coverage.count("S5: recovery completed");

@@ -10,6 +10,7 @@ use rivenhall_protocol::{Height, Position};
 
 use crate::clients::start_producer;
 use crate::describe::describe_heights;
+use crate::liar::Behavior;
 use crate::world::{World, trace};
 
 /// Far above what an honest run needs, so that only a permanent stall exceeds it. Liars can make
@@ -66,7 +67,18 @@ fn compute_promised_heights(world: &World) -> Position {
 }
 
 fn find_unresolved_producer(world: &World) -> Option<String> {
-    world.producers.iter().enumerate().find_map(|(index, producer)| {
+    // O4: a liar can stop its own firm, and no other.
+    let mut stopped_firms = world.history.stopped_firms.clone();
+    for machine in &world.machines {
+        let mut behaviors = machine.liar.iter().flat_map(|liar| liar.lie_counts().keys());
+        if behaviors.any(|it| [Behavior::RepeatTakeovers, Behavior::ForkHandover].contains(it)) {
+            stopped_firms.insert(world.committee.firm_name(machine.node).into());
+        }
+    }
+    let producers = world.producers.iter().enumerate();
+    let mut producers =
+        producers.filter(|(_, it)| !it.depends_on(&stopped_firms, &world.producers));
+    producers.find_map(|(index, producer)| {
         let (name, number) = (&producer.name, producer.find_unresolved_number()?);
         Some(format!("P6: producer {index} ({name}) has no outcome for number {number}"))
     })

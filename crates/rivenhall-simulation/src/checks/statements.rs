@@ -11,9 +11,9 @@ pub(super) fn check_statement(world: &mut World, machine: usize, message: &PeerM
     let log = &world.machines[machine].log;
     let (node, description) = (log.node(), || describe_message(message));
     let (slot, digest) = match message {
-        PeerMessage::Batch(batch) if batch.header().sender == node => {
+        PeerMessage::Batch(batch) if batch.header().signer() == node => {
             let header = batch.header();
-            (("B1", node, header.incarnation, header.height.0), header.digest())
+            (("B1", header.sender, header.incarnation, header.height.0), header.digest())
         }
         PeerMessage::Ack(ack) if ack.signer() == node => {
             let statement = &ack.statement;

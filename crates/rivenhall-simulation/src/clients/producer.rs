@@ -1,6 +1,7 @@
 //! A publishing application. It retries through any of its nodes, often while the first attempt is
 //! still in progress, and sometimes restarts without its latest receipts.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -41,6 +42,8 @@ pub(crate) struct Producer {
 }
 
 struct Instruction {
+    /// In the order of creation, among those of all producers.
+    index: usize,
     payload: Vec<u8>,
     requires: Vec<Requirement>,
     fingerprint: Digest,
@@ -60,6 +63,21 @@ impl Producer {
     pub(crate) fn find_unresolved_number(&self) -> Option<u64> {
         (!self.is_faulty && !self.has_expired && self.resolved_number < self.message_count)
             .then_some(self.resolved_number + 1)
+    }
+
+    /// Whether it waits for one of `firms`, directly or through the requirement of its next message.
+    pub(crate) fn depends_on(&self, firms: &BTreeSet<String>, producers: &[Producer]) -> bool {
+        let next = self.instructions.get(self.resolved_number as usize);
+        let is_blocked = |required: &Requirement| {
+            producers.iter().any(|it| {
+                (&it.firm, &it.name) == (&required.firm, &required.producer)
+                    && it.resolved_number < required.producer_sequence.min(it.created_count())
+                    && it.get_instruction(it.resolved_number + 1).index
+                        < next.map_or(0, |it| it.index)
+                    && it.depends_on(firms, producers)
+            })
+        };
+        firms.contains(&self.firm) || next.is_some_and(|it| it.requires.iter().any(is_blocked))
     }
 
     fn created_count(&self) -> u64 {
@@ -203,7 +221,12 @@ fn create_instruction(world: &mut World, index: usize) {
         after.merge(&producer.receipt_cursor);
     }
     history.after_cursors.insert(fingerprint, after);
-    producer.instructions.push(Instruction { payload, requires, fingerprint });
+    producer.instructions.push(Instruction {
+        index: history.after_cursors.len(),
+        payload,
+        requires,
+        fingerprint,
+    });
 }
 
 fn run_retry_timer(world: &mut World, index: usize) {
@@ -304,6 +327,10 @@ pub(crate) fn handle_session_event(
         SessionEvent::Certified(receipts) => {
             receipts.iter().for_each(|it| handle_receipt(world, index, process.machine, it));
             submit_messages(world, index);
+        }
+        SessionEvent::Aborted => {
+            world.coverage.count("O6: stream aborted");
+            end_attempt(world, index);
         }
         SessionEvent::Refused(refusal) => handle_refusal(world, index, process.machine, refusal),
         SessionEvent::Compare(comparison) => {

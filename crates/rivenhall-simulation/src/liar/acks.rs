@@ -19,6 +19,8 @@ struct Claims {
     tips: Vec<Tip>,
     progress: Progress,
     incarnations: BTreeMap<NodeId, Incarnation>,
+    /// By chain, beyond `incarnations`.
+    writer_incarnations: BTreeMap<NodeId, Incarnation>,
     forked_chains: BTreeSet<NodeId>,
     unreported_chains: BTreeSet<NodeId>,
 }
@@ -32,6 +34,10 @@ impl Claims {
             tips: Vec::from_iter(ack.tips.iter_tips()),
             progress: Progress::clone(&ack.progress),
             incarnations: ack.statement.incarnations.0.iter().copied().collect(),
+            writer_incarnations: (ack.tips.iter_reports())
+                .filter_map(|(chain, it)| Some((chain, it.superseded_by?)))
+                .filter(|(_, incarnation)| incarnation.get_writer().is_some())
+                .collect(),
             forked_chains: list_chains(|status| status.is_forked),
             unreported_chains: list_chains(|status| status.is_unreported),
         }
@@ -71,7 +77,11 @@ impl Claims {
             let known = self.incarnations.remove(&node).unwrap_or_default();
             let invented = [known.create_successor(0), Incarnation(u64::MAX)];
             if let Some(&incarnation) = invented.get(context.rng.random_range(..4_usize)) {
-                self.incarnations.insert(node, incarnation);
+                let incarnations = match context.rng.random() {
+                    true => &mut self.incarnations,
+                    false => &mut self.writer_incarnations,
+                };
+                incarnations.insert(node, incarnation);
             }
         }
     }
@@ -150,7 +160,8 @@ fn sign_ack(signer: NodeId, counter: u64, claims: Claims, context: &Context) -> 
     let incarnations = IncarnationView(claims.incarnations.into_iter().collect());
     let entries = Vec::from_iter(committee.node_ids().zip(claims.tips).map(|(chain, tip)| {
         let status = TipStatus {
-            superseded_by: Some(incarnations.get_incarnation(chain))
+            superseded_by: (claims.writer_incarnations.get(&chain).copied())
+                .max(Some(incarnations.get_incarnation(chain)))
                 .filter(|&it| it > tip.incarnation),
             is_forked: claims.forked_chains.contains(&chain),
             is_unreported: claims.unreported_chains.contains(&chain),

@@ -66,6 +66,10 @@ define_behaviors! {
     /// Shows a valid opening only to nodes that recover, while the others store the batches that it
     /// supersedes.
     WithholdOpening,
+    /// Keeps superseding its honest siblings' chains, with a valid handover, an invalid one or none.
+    RepeatTakeovers,
+    /// Takes over an honest sibling's chain, and sends the victims a second handover.
+    ForkHandover,
     /// Sends the victims no batch.
     SelectiveBatches,
     /// Sends the victims no ack.

@@ -67,6 +67,10 @@ impl Context {
         }
     }
 
+    pub(super) fn now(&self) -> Duration {
+        self.now
+    }
+
     pub(super) fn poll_timeout(&self) -> Option<Duration> {
         self.delayed_frames.front().map(|&(due_at, ..)| due_at)
     }

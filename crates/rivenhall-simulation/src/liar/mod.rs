@@ -11,6 +11,7 @@ mod noise;
 mod recovery;
 mod shards;
 mod snapshots;
+mod takeover;
 #[cfg(test)]
 mod tests;
 
@@ -20,7 +21,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rivenhall_protocol::{
-    Committee, Encoded, FetchKind, NodeId, NumberCheck, PeerMessage, RangeResponse,
+    Committee, Encoded, FetchKind, Header, NodeId, NumberCheck, PeerMessage, RangeResponse,
     RecoveryMessage, SigningKey, SnapshotMessage,
 };
 
@@ -29,7 +30,8 @@ use self::chain::{ChainForger, copy_batch};
 pub use self::coalition::{Behavior, Coalition};
 use self::context::Context;
 use self::noise::Noise;
-use self::recovery::{RecoveryForger, remove_forgeries};
+use self::recovery::{RecoveryForger, is_own_voter_announcement, remove_forgeries};
+use self::takeover::TakeoverForger;
 
 pub struct Liar {
     context: Context,
@@ -37,6 +39,7 @@ pub struct Liar {
     acks: AckForger,
     noise: Noise,
     recovery: RecoveryForger,
+    takeover: TakeoverForger,
 }
 
 impl Liar {
@@ -52,6 +55,7 @@ impl Liar {
             acks: AckForger::default(),
             noise: Noise::default(),
             recovery: RecoveryForger::default(),
+            takeover: TakeoverForger::default(),
         }
     }
 
@@ -62,18 +66,20 @@ impl Liar {
         peer: NodeId,
         mut message: PeerMessage,
     ) -> Option<PeerMessage> {
-        let Self { context, chain, acks, noise, recovery } = self;
+        let Self { context, chain, acks, noise, recovery, takeover } = self;
         context.advance(now);
         noise.record_message(&message, context);
         // Liars react to honest nodes only, or two of them would answer each other forever.
         match &mut message {
             PeerMessage::Batch(batch) if context.is_honest(batch.header().sender) => {
+                takeover.handle_peer_batch(batch, context);
                 chain.handle_peer_batch(batch, context);
                 noise::impersonate_sender(batch, context);
             }
             PeerMessage::Ack(ack) if ack.signer() != context.node => {
                 recovery.handle_peer_ack(ack, chain, context);
                 if context.is_honest(peer) && context.is_honest(ack.signer()) {
+                    takeover.handle_peer_ack(ack, context);
                     snapshots::request_chunk(ack, context);
                     acks.handle_peer_ack(ack, context);
                     noise.handle_peer_ack(ack, chain.height(), context);
@@ -100,9 +106,9 @@ impl Liar {
             }
             // The replica would halt (S2), or stop acking the coalition's chains (B7).
             PeerMessage::Ack(ack) if ack.signer() == context.node => return None,
-            PeerMessage::Batch(batch) if batch.header().sender == context.node => return None,
+            PeerMessage::Batch(batch) if is_own_batch(batch.header(), context) => return None,
             PeerMessage::Recovery(RecoveryMessage::Announcement(announcement))
-                if announcement.node == context.node =>
+                if is_own_voter_announcement(announcement, context) =>
             {
                 return None;
             }
@@ -128,11 +134,11 @@ impl Liar {
             {
                 return None;
             }
-            PeerMessage::Evidence(evidence) if !context.is_honest(evidence.sender()) => {
+            PeerMessage::Evidence(evidence) if !context.is_honest(evidence.signer()) => {
                 return None;
             }
             PeerMessage::Recovery(RecoveryMessage::Probe(header))
-                if !context.is_honest(header.sender) =>
+                if !context.is_honest(header.signer()) =>
             {
                 return None;
             }
@@ -147,7 +153,7 @@ impl Liar {
         context.advance(now);
         noise.record_message(&message, context);
         match message {
-            PeerMessage::Batch(batch) if batch.header().sender == context.node => {
+            PeerMessage::Batch(batch) if is_own_batch(batch.header(), context) => {
                 chain.handle_own_batch(peer, &batch, context);
             }
             PeerMessage::Ack(ack) if ack.signer() == context.node => {
@@ -168,7 +174,7 @@ impl Liar {
             PeerMessage::Ack(_) if context.should_lie_to(peer, Behavior::SelectiveAcks) => {}
             PeerMessage::Certificate(_)
                 if context.should_lie_to(peer, Behavior::SelectiveCertificates) => {}
-            PeerMessage::Evidence(evidence) if !context.is_honest(evidence.sender()) => {}
+            PeerMessage::Evidence(evidence) if !context.is_honest(evidence.signer()) => {}
             PeerMessage::Recovery(RecoveryMessage::Response { nonce, .. })
                 if context.should_lie(Behavior::FalseReplies) =>
             {
@@ -212,4 +218,9 @@ impl Liar {
     pub fn lie_counts(&self) -> &BTreeMap<Behavior, u64> {
         &self.context.lie_counts
     }
+}
+
+/// Unlike a handover on its chain, or its own on another.
+fn is_own_batch(header: &Header, context: &Context) -> bool {
+    header.sender == context.node && !header.is_handover()
 }

@@ -94,7 +94,8 @@ impl Attempt {
         let Self { announcement, behavior, replies } = self;
         let parent = replies.values().map(|ack| ack.tip).max().unwrap_or_default();
         let acks = replies.into_values().collect();
-        let opening = Opening { announcement, parent_incarnation: parent.incarnation, acks };
+        let opening =
+            Opening { announcement, parent_incarnation: parent.incarnation, acks, evidence: None };
         if behavior == Behavior::WithholdOpening {
             // With an unknown parent, its receiver cannot store it and pass it on.
             let mut fields = chain.create_child_at(parent.height, context);
@@ -146,7 +147,15 @@ fn sign_announcement(context: &mut Context) -> SignedAnnouncement {
     SignedAnnouncement::new(announcement, committee, key)
 }
 
-fn send_announcement(peer: NodeId, announcement: &SignedAnnouncement, context: &mut Context) {
+pub(super) fn is_own_voter_announcement(announcement: &Announcement, context: &Context) -> bool {
+    announcement.node == context.node && announcement.incarnation.get_writer().is_none()
+}
+
+pub(super) fn send_announcement(
+    peer: NodeId,
+    announcement: &SignedAnnouncement,
+    context: &mut Context,
+) {
     let message = PeerMessage::Recovery(RecoveryMessage::Announcement(announcement.clone()));
     context.send_frame(peer, message.encode());
 }
@@ -156,6 +165,8 @@ fn send_announcement(peer: NodeId, announcement: &SignedAnnouncement, context: &
 pub(super) fn remove_forgeries(statements: &mut Arc<Statements>, context: &Context) {
     let statements = Arc::make_mut(statements);
     (statements.ack, statements.header) = (None, None);
-    statements.announcements.retain(|announcement| announcement.node != context.node);
-    statements.evidence.retain(|evidence| context.is_honest(evidence.sender()));
+    statements
+        .announcements
+        .retain(|announcement| !is_own_voter_announcement(announcement, context));
+    statements.evidence.retain(|evidence| context.is_honest(evidence.signer()));
 }

@@ -13,11 +13,12 @@ use crate::node::{HashedInput, Input, Node};
 
 /// The lying sender.
 pub(crate) const CHAIN: NodeId = NodeId(3);
-const NEW_INCARNATION: Incarnation = Incarnation(1);
+/// O4: it competes for the chain. As a writer it lies too, while its replica votes honestly.
+pub(crate) const SIBLING: NodeId = NodeId(2);
 
 pub(crate) static COMMITTEE: LazyLock<Arc<Committee>> = LazyLock::new(|| {
-    let create_member = |node| Member {
-        firm: format!("firm-{node}"),
+    let create_member = |node: u16| Member {
+        firm: format!("firm-{}", node.min(SIBLING.0)),
         public_key: create_key(NodeId(node)).public_key(),
     };
     Arc::new(Committee::new((0..4).map(create_member).collect(), Limits::default()).unwrap())
@@ -31,7 +32,8 @@ pub(crate) fn create_key(node: NodeId) -> SigningKey {
 pub(crate) enum Kind {
     Batch,
     Announcement,
-    Opening,
+    /// With the index of its incarnation.
+    Opening(usize),
     /// A certificate, or the acks for one batch.
     Proof,
     Replies,
@@ -50,7 +52,8 @@ pub(crate) struct Options {
 
 #[derive(Default)]
 pub(crate) struct Liar {
-    has_opening: bool,
+    /// Each is announced and opened.
+    incarnations: Vec<Incarnation>,
     has_reports: bool,
     /// Two branches of incarnation 0, or one with `has_reports`.
     branches: Vec<Batch>,
@@ -61,8 +64,12 @@ pub(crate) struct Liar {
 }
 
 impl Liar {
-    pub(crate) fn new(branch_length: u64, has_opening: bool, has_reports: bool) -> Self {
-        let mut liar = Self { has_opening, has_reports, ..Self::default() };
+    pub(crate) fn new(
+        branch_length: u64,
+        incarnations: Vec<Incarnation>,
+        has_reports: bool,
+    ) -> Self {
+        let mut liar = Self { incarnations, has_reports, ..Self::default() };
         for payload in [b"a", b"b"].into_iter().take(2 - usize::from(has_reports)) {
             let mut parent = None;
             for producer_sequence in 1..=branch_length {
@@ -98,19 +105,18 @@ impl Liar {
     pub(crate) fn list_options(&mut self, nodes: &[Arc<Node>]) -> Vec<Arc<Options>> {
         let mut options = self.list_proofs(nodes);
         options.push(self.build_once(Kind::Batch, Tip::default(), &[], Self::add_batches));
-        if self.has_opening {
+        for (index, incarnation) in self.incarnations.clone().into_iter().enumerate() {
             // The nodes are symmetric, so the reports of the first two stand for those of any two.
             let is_report =
-                |ack: &Ack| ack.statement.incarnations.get_incarnation(CHAIN) == NEW_INCARNATION;
+                |ack: &Ack| ack.get_entry(CHAIN).status.superseded_by == Some(incarnation);
             let reports = find_acks(&nodes[..2], is_report);
             options.push(self.build_once(
-                Kind::Opening,
+                Kind::Opening(index),
                 Tip::default(),
                 &reports,
                 |liar, options| {
-                    let lies =
-                        sign_acks(nodes.len(), Tip::default(), vec![(CHAIN, NEW_INCARNATION)]);
-                    liar.add_openings(&reports, &lies, options);
+                    let lies = sign_acks(nodes.len(), Tip::default(), vec![(CHAIN, incarnation)]);
+                    liar.add_openings(index, &reports, &lies, options);
                 },
             ));
         }
@@ -201,9 +207,7 @@ impl Liar {
         for Batch { header, body } in self.branches.clone() {
             options.add_messages(Kind::Batch, self.decode_frame(encode_batch(&header, &body)));
         }
-        if self.has_opening {
-            options.add_announcement(sign_announcement());
-        }
+        self.incarnations.iter().for_each(|&it| options.add_announcement(sign_announcement(it)));
     }
 
     fn add_proofs(&mut self, tip: Tip, votes: &[&Ack], lies: &[Ack], options: &mut Options) {
@@ -218,18 +222,43 @@ impl Liar {
         options.add_messages(Kind::Proof, certificate);
     }
 
-    fn add_openings(&mut self, reports: &[&Ack], lies: &[Ack], options: &mut Options) {
-        let branches = self.branches.clone();
-        for acks in list_ack_sets(reports, lies) {
-            let (announcement, parent_incarnation) = (sign_announcement(), Incarnation(0));
-            let opening = Opening { announcement, parent_incarnation, acks };
-            for parent in branches.iter().map(|batch| Some(&*batch.header)).chain([None]) {
-                let Batch { header, body } =
-                    opening.sign(create_fields(parent), &COMMITTEE, &create_key(CHAIN));
-                let message = self.decode_frame(encode_batch(&header, &body));
-                options.add_messages(Kind::Opening, message);
-                self.headers.insert(header.digest(), header.content);
-            }
+    fn add_openings(
+        &mut self,
+        index: usize,
+        reports: &[&Ack],
+        lies: &[Ack],
+        options: &mut Options,
+    ) {
+        let announcement = sign_announcement(self.incarnations[index]);
+        let signer = announcement.incarnation.get_writer().unwrap_or(CHAIN);
+        let mut ack_sets = Vec::from_iter(list_ack_sets(reports, lies));
+        let mut evidence = None;
+        // O7: a handover has the evidence instead of the liar's report, or tries to count both.
+        if signer != CHAIN {
+            ack_sets.extend(list_ack_sets(reports, &[]));
+            let second_branch = &self.branches[self.branches.len() / 2];
+            evidence = Evidence::new(&self.branches[0].header, &second_branch.header);
+        }
+        // An earlier opening is a parent only if it is reported, because every node stores one.
+        let reported =
+            reports.iter().filter_map(|ack| self.headers.get(&ack.get_tip(CHAIN).digest));
+        let parents = (self.branches.iter().map(|batch| &*batch.header))
+            .chain(reported.filter(|header| header.is_opening()));
+        let parents = Vec::from_iter(parents.cloned().map(Some).chain([None]));
+        for (acks, parent) in
+            ack_sets.iter().flat_map(|acks| parents.iter().map(move |it| (acks, it)))
+        {
+            let opening = Opening {
+                announcement: announcement.clone(),
+                parent_incarnation: parent.as_ref().map_or(Incarnation(0), |it| it.incarnation),
+                acks: acks.clone(),
+                evidence: evidence.clone(),
+            };
+            let Batch { header, body } =
+                opening.sign(create_fields(parent.as_ref()), &COMMITTEE, &create_key(signer));
+            let message = self.decode_frame(encode_batch(&header, &body));
+            options.add_messages(Kind::Opening(index), message);
+            self.headers.insert(header.digest(), header.content);
         }
     }
 
@@ -265,9 +294,9 @@ pub(crate) fn list_acked_tips(nodes: &[Arc<Node>]) -> BTreeSet<Tip> {
     tips.filter(|tip| tip.height > Height(0)).collect()
 }
 
-fn sign_announcement() -> SignedAnnouncement {
-    let announcement = Announcement { epoch: 0, node: CHAIN, incarnation: NEW_INCARNATION };
-    Signed::new(announcement, &COMMITTEE, &create_key(CHAIN))
+fn sign_announcement(incarnation: Incarnation) -> SignedAnnouncement {
+    let key = create_key(incarnation.get_writer().unwrap_or(CHAIN));
+    Signed::new(Announcement { epoch: 0, node: CHAIN, incarnation }, &COMMITTEE, &key)
 }
 
 fn create_fields(parent: Option<&Header>) -> HeaderFields {
@@ -296,7 +325,8 @@ pub(crate) fn sign_acks(
             let TipEntry { tip, status } = &mut tips[chain.index()];
             status.superseded_by = Some(incarnation).filter(|&it| it > tip.incarnation);
         }
-        let incarnations = IncarnationView(incarnations.clone());
+        let voters = incarnations.iter().copied().filter(|(_, it)| it.get_writer().is_none());
+        let incarnations = IncarnationView(voters.collect());
         let heights = Position::zeroed(COMMITTEE.size());
         let progress = Progress::new(heights.clone(), heights);
         Ack::sign(liar, counter, incarnations, tips, progress, &COMMITTEE, &create_key(liar))

@@ -18,7 +18,7 @@ use std::sync::{Arc, Mutex};
 use rivenhall_protocol::{Incarnation, NodeId, Tip};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use crate::liar::{CHAIN, Kind, Liar, list_acked_tips};
+use crate::liar::{CHAIN, Kind, Liar, SIBLING, list_acked_tips};
 use crate::node::{DiskMode, HashedInput, Input, Node, NodeState, NodeTable};
 
 const ONE_CERTIFIED_BRANCH: &str = "one branch can be certified";
@@ -37,8 +37,8 @@ struct Bounds {
     honest_count: u16,
     branch_length: u64,
     budget: Budget,
-    /// Whether the liar announces an incarnation and opens it.
-    has_opening: bool,
+    /// Who announces and opens an incarnation of the chain, lowest first. `None` is a false recovery.
+    writers: &'static [Option<NodeId>],
     /// Whether the crash is the loss of the disk instead of a power loss.
     is_disk_lost: bool,
     /// Of node 0. The honest nodes are symmetric, so only it crashes.
@@ -69,8 +69,8 @@ impl Budget {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct State {
     nodes: Vec<NodeState>,
-    /// The one opening that the liar has chosen to send.
-    opening: Option<HashedInput>,
+    /// For each writer, the one opening that it has chosen to send.
+    openings: [Option<HashedInput>; 2],
     budget: Budget,
 }
 
@@ -82,7 +82,12 @@ struct Broadcast {
 
 impl Broadcast {
     fn new(bounds: Bounds) -> Self {
-        let liar = Liar::new(bounds.branch_length, bounds.has_opening, bounds.showing.is_some());
+        let incarnations = bounds.writers.iter().scan(Incarnation(0), |last, writer| {
+            *last = writer.map_or(Some(Incarnation(1)), |it| last.create_for_writer(it, 0))?;
+            Some(*last)
+        });
+        let liar =
+            Liar::new(bounds.branch_length, incarnations.collect(), bounds.showing.is_some());
         Self { bounds, table: NodeTable::default(), liar: Mutex::new(liar) }
     }
 
@@ -150,7 +155,7 @@ impl Model for Broadcast {
             self.table.insert_node(Node::new(NodeId(id), disk_mode))
         };
         let nodes = (0..self.bounds.honest_count).map(create_node).collect();
-        vec![State { nodes, opening: None, budget: self.bounds.budget }]
+        vec![State { nodes, openings: Default::default(), budget: self.bounds.budget }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
@@ -175,7 +180,9 @@ impl Model for Broadcast {
 
     fn next_state(&self, state: &State, (index, kind, input): Self::Action) -> Option<State> {
         let mut next = State { budget: state.budget.spend_input(kind)?, ..state.clone() };
-        if kind == Kind::Opening && *next.opening.get_or_insert(input.clone()) != input {
+        if let Kind::Opening(index) = kind
+            && *next.openings[index].get_or_insert(input.clone()) != input
+        {
             return None;
         }
         next.nodes[index] = self.table.apply_input(state.nodes[index], &input);
@@ -207,7 +214,7 @@ impl Model for Broadcast {
             }),
         ];
         let Budget { proof_count, crash_count } = self.bounds.budget;
-        if proof_count > 0 || self.bounds.has_opening {
+        if proof_count > 0 || !self.bounds.writers.is_empty() {
             properties
                 .push(Property::<Self>::sometimes("a node changes branch", |model, state| {
                     model.has_acks_of_two_branches(&model.list_nodes(state)[2..])
@@ -218,11 +225,21 @@ impl Model for Broadcast {
                 model.list_nodes(state)[..2].iter().all(|node| !node.delivered.is_empty())
             }));
         }
-        if self.bounds.has_opening {
+        if !self.bounds.writers.is_empty() {
             properties.push(Property::<Self>::sometimes(
                 "an opening has a quorum",
                 |model, state| {
                     model.list_certified(state).iter().any(|it| it.incarnation > Incarnation(0))
+                },
+            ));
+        }
+        if self.bounds.writers.len() > 1 {
+            properties.push(Property::<Self>::sometimes(
+                "both writers have a quorum",
+                |model, state| {
+                    let incarnations =
+                        model.list_certified(state).into_iter().map(|it| it.incarnation);
+                    incarnations.filter(|it| it.get_writer().is_some()).count() == 2
                 },
             ));
         }
@@ -260,7 +277,7 @@ const POWER_LOSS: Bounds = Bounds {
     honest_count: 3,
     branch_length: 1,
     budget: Budget { proof_count: 0, crash_count: 1 },
-    has_opening: false,
+    writers: &[],
     is_disk_lost: false,
     disk_mode: DiskMode::SyncsOnInput,
     showing: None,
@@ -268,7 +285,7 @@ const POWER_LOSS: Bounds = Bounds {
 const DISK_LOSS: Bounds =
     Bounds { is_disk_lost: true, disk_mode: DiskMode::SyncsAtOnce, ..POWER_LOSS };
 const FALSE_RECOVERY: Bounds =
-    Bounds { budget: Budget { proof_count: 0, crash_count: 0 }, has_opening: true, ..DISK_LOSS };
+    Bounds { budget: Budget { proof_count: 0, crash_count: 0 }, writers: &[None], ..DISK_LOSS };
 const LOST_CERTIFICATE: Bounds = Bounds {
     budget: Budget { proof_count: 2, crash_count: 1 },
     showing: Some(Showing::AfterConfirmation),
@@ -296,6 +313,17 @@ fn no_fork_with_a_liar_and_a_power_loss() {
 #[test]
 fn no_fork_with_a_liar_that_opens_an_incarnation() {
     assert_no_fork(FALSE_RECOVERY);
+}
+
+#[test]
+fn no_fork_with_a_handover() {
+    assert_no_fork(Bounds { writers: &[Some(SIBLING)], ..FALSE_RECOVERY });
+}
+
+#[test]
+#[ignore = "needs an optimized build"]
+fn no_fork_with_competing_writers() {
+    assert_no_fork(Bounds { writers: &[Some(SIBLING), Some(CHAIN)], ..FALSE_RECOVERY });
 }
 
 #[test]

@@ -57,7 +57,7 @@ fn read_horizon(
     let header = reader.open_history().load_retained_header(chain, height)?;
     for &sender in reader.store.committee.get_firm_of(chain).iter().filter(|&&it| it != chain) {
         let is_concurrent = |it: ChainProgress| it.height > header.dependencies[sender];
-        // S6: no message follows a closing batch.
+        // O7: no message follows a closing batch.
         let sequence = if header.is_closing() {
             Sequence(u64::MAX)
         } else {

@@ -31,10 +31,6 @@ impl StoreReader {
                 let result = search.find_copies(&self.open_history());
                 create_search_answer(search, result)
             }
-            Query::LoadBatch(index) => Answer::LoadBatch(
-                index,
-                log_failure(self.load_batch(index), "load a superseded batch"),
-            ),
             Query::Rebuild(rebuild) => Answer::Rebuild(rebuild.run(&self.store.committee)),
             // A peer chooses the chunk, so a failure is not worth a log line.
             Query::Attest(chunk) => Answer::Attest(self.attest_chunk(chunk).ok().flatten()),

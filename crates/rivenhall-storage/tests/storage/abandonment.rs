@@ -44,7 +44,8 @@ fn g4_consumer_holds_what_was_released_during_its_abandonment() {
     publish_batches(&mut cluster, 3..=40);
     assert!(commit_cursor(&mut cluster, 2) >= 38);
     let checkpoint = cluster.nodes[0].replica.durable_state().encode();
-    assert!(checkpoint.ends_with(name.to_string().as_bytes()));
+    // Once as a consumer, and once as a resumed one.
+    assert_eq!(String::from_utf8_lossy(&checkpoint).matches(&name.to_string()).count(), 2);
     assert_eq!(
         DurableState::decode(&checkpoint, cluster.committee.clone()).unwrap().encode(),
         checkpoint

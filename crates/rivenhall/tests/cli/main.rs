@@ -30,4 +30,5 @@ mod subscribe;
 #[path = "../../../rivenhall-storage/tests/storage/sync_failure.rs"]
 mod sync_failure;
 mod syncs;
+mod takeover;
 mod upgrade;

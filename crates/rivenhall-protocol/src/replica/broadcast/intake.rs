@@ -76,6 +76,12 @@ impl Intake {
         &self.lineages
     }
 
+    /// Forgets the buffered batches and the openings of `chain`, which can be fetched again.
+    pub(crate) fn reset_chain(&mut self, chain: NodeId) {
+        self.buffers[chain.index()] = ReorderBuffer::default();
+        self.lineages[chain.index()] = Lineage::default();
+    }
+
     pub(crate) fn count_buffered(&self, sender: NodeId) -> usize {
         self.buffers[sender.index()].batches.len()
     }
@@ -174,7 +180,7 @@ impl Intake {
     }
 
     /// Appends the buffered batches that continue the stored branch of `sender`. A wrong link is the
-    /// sender's fault, whoever relayed the batch.
+    /// signer's fault, whoever relayed the batch.
     pub(in crate::replica) fn store_batches(
         &mut self,
         sender: NodeId,
@@ -198,7 +204,7 @@ impl Intake {
         {
             if batch.header().validate_link(chain.stored_header()).is_err() {
                 outbox.counters.increment(Counter::LinkRejected);
-                return peers.count_fault(sender, "parent");
+                return peers.count_fault(batch.header().signer(), "parent");
             }
             outbox.append_record(state, Record::Batch(batch));
         }
@@ -232,7 +238,7 @@ pub(crate) fn store_announcement(
     state: &mut DurableState,
     outbox: &mut Outbox,
 ) {
-    if announcement.incarnation > state.get_incarnation(announcement.node) {
+    if announcement.incarnation > state.get_recorded_incarnation(announcement) {
         let record = RecoveryRecord::Announcement(announcement.clone());
         outbox.append_record(state, Record::Recovery(record));
     }
@@ -253,7 +259,7 @@ pub(crate) fn store_certificate(
     }
 }
 
-/// B7: stores and forwards the first proof against a sender.
+/// B7: stores and forwards the first proof of a fork of a chain.
 pub(crate) fn store_evidence(evidence: Evidence, state: &mut DurableState, outbox: &mut Outbox) {
     if state.get_chain(evidence.sender()).evidence.is_none() {
         outbox.append_record(state, Record::Evidence(evidence.clone()));

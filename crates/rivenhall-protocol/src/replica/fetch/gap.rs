@@ -278,6 +278,8 @@ impl GapFetcher {
         // A stripe that is lost in its sender's region has few claims, but later batches wait for
         // it. What a peer has delivered, its next batch depends on.
         let is_urgent = is_proven
+            // O5: an opening waits for it, and its sender may be dead.
+            || view.state.is_superseded(self.chain)
             || self.find_last_missing(view).is_some()
             || self.is_relay_suspect(gap, view)
             || view.tally.get_claims(self.chain).delivered.iter().any(|&it| it > gap.height);

@@ -1,22 +1,19 @@
 //! S1: fetches delivered batches again, with their certificates, when storage cannot read them.
 //!
 //! The certificate proves the batch, so nothing depends on the damaged records or on the peer.
-//! A superseded batch (D6) has none, but its header is in memory.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::scheduler::{MAX_TIMEOUT_EXTENSION, REQUEST_TIMEOUT, Scheduler};
-use crate::crypto::Digest;
 use crate::replica::outbox::Outbox;
 use crate::replica::view::View;
-use crate::state::{Chain, DurableState};
 use crate::types::batch::VerifiedBatch;
 use crate::types::certificate::VerifiedCertificate;
 use crate::types::damage::{BatchId, Patch, Refetched};
 use crate::types::header::Header;
-use crate::types::ids::{LogIndex, NodeId};
+use crate::types::ids::NodeId;
 use crate::wire::{Fetch, FetchKind, PeerMessage};
 
 /// How long one peer has to answer, beyond its round trip. A later answer is still accepted.
@@ -26,17 +23,6 @@ const PEER_TIMEOUT: Duration = Duration::from_millis(500);
 pub(crate) struct Refetcher {
     attempts: BTreeMap<BatchId, Attempt>,
     results: Vec<Refetched>,
-    superseded: Option<SupersededAttempt>,
-}
-
-/// D6: replaces a failed read of the undelivered batch at `index`.
-#[derive(Clone, Debug)]
-struct SupersededAttempt {
-    index: LogIndex,
-    id: BatchId,
-    digest: Digest,
-    attempt: Attempt,
-    is_finished: bool,
 }
 
 /// Asks each connected peer once, nearest first.
@@ -62,30 +48,7 @@ impl Refetcher {
         }
     }
 
-    /// D6: returns false if no undelivered batch has `index`. The republisher loads one at a time.
-    pub(crate) fn request_superseded(&mut self, index: LogIndex, state: &DurableState) -> bool {
-        let mut batches = state.chains().iter().flat_map(Chain::pending_batches);
-        self.superseded = batches.find(|it| it.index == index).map(|it| SupersededAttempt {
-            index,
-            id: BatchId::from(&*it.header),
-            digest: it.header.digest(),
-            attempt: Attempt::default(),
-            is_finished: false,
-        });
-        self.superseded.is_some()
-    }
-
-    /// D6: the result of [`Self::request_superseded`], without a batch if no peer supplied it.
-    pub(crate) fn take_superseded(&mut self) -> Option<(LogIndex, Option<Arc<VerifiedBatch>>)> {
-        self.superseded.take_if(|it| it.is_finished).map(|it| (it.index, it.attempt.batch))
-    }
-
     pub(crate) fn handle_message(&mut self, message: &PeerMessage) {
-        if let (PeerMessage::Batch(batch), Some(superseded)) = (message, &mut self.superseded)
-            && batch.header().digest() == superseded.digest
-        {
-            (superseded.attempt.batch, superseded.is_finished) = (Some(batch.clone()), true);
-        }
         let header: &Header = match message {
             PeerMessage::Batch(batch) => batch.header(),
             PeerMessage::Certificate(certificate) => &certificate.headers[0],
@@ -109,20 +72,18 @@ impl Refetcher {
 
     pub(super) fn handle_done(&mut self, peer: NodeId, fetch: Fetch) {
         let id = BatchId { chain: fetch.chain, height: fetch.first };
-        let superseded =
-            self.superseded.as_mut().filter(|it| it.id == id).map(|it| &mut it.attempt);
-        let attempts = self.attempts.get_mut(&id).into_iter().chain(superseded);
-        for attempt in attempts.filter(|_| fetch.kind == FetchKind::Batches) {
+        if let Some(attempt) =
+            self.attempts.get_mut(&id).filter(|_| fetch.kind == FetchKind::Batches)
+        {
             attempt.unanswered.remove(&peer);
         }
     }
 
     pub(super) fn advance(&mut self, scheduler: &Scheduler, view: View, outbox: &mut Outbox) {
-        if let Some(it) = self.superseded.as_mut().filter(|it| !it.is_finished) {
-            it.is_finished = !it.attempt.advance(it.id, scheduler, view, outbox);
-        }
         self.attempts.retain(|&id, attempt| {
-            let is_open = attempt.advance(id, scheduler, view, outbox);
+            let is_open = view.now < attempt.timeout
+                || attempt.ask_next_peer(id, scheduler, view, outbox)
+                || attempt.extend_timeout(view);
             if !is_open {
                 self.results.push(Refetched { id, patch: None });
             }
@@ -131,8 +92,7 @@ impl Refetcher {
     }
 
     pub(crate) fn get_timeout(&self) -> Option<Duration> {
-        let superseded = self.superseded.iter().map(|it| &it.attempt);
-        self.attempts.values().chain(superseded).map(|attempt| attempt.timeout).min()
+        self.attempts.values().map(|attempt| attempt.timeout).min()
     }
 
     pub(crate) fn has_patch(&self) -> bool {
@@ -145,19 +105,6 @@ impl Refetcher {
 }
 
 impl Attempt {
-    /// Returns false once no response is expected.
-    fn advance(
-        &mut self,
-        id: BatchId,
-        scheduler: &Scheduler,
-        view: View,
-        outbox: &mut Outbox,
-    ) -> bool {
-        view.now < self.timeout
-            || self.ask_next_peer(id, scheduler, view, outbox)
-            || self.extend_timeout(view)
-    }
-
     /// Waits while the responses of more peers than can lie are in transit, and returns whether so.
     fn extend_timeout(&mut self, View { now, peers, state, .. }: View) -> bool {
         let in_transit = self.unanswered.iter().filter(|&(&peer, &sent_at)| {

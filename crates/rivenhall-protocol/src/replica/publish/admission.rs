@@ -135,7 +135,7 @@ impl<'a> Draft<'a> {
             return Decision::AwaitOriginal;
         }
         let expiry_unix_ms = self.state.producer_expiry_unix_ms();
-        // S6: this value marks a closed chain. A client would adopt it as its producer's creation time.
+        // O7: this value marks a closed chain. A client would adopt it as its producer's creation time.
         if expiry_unix_ms == HeaderFields::CLOSING_EXPIRY_UNIX_MS {
             return Decision::Refuse(self.outage.clone().unwrap_or(RefusalReason::Equivocated));
         }

@@ -11,20 +11,19 @@ use super::admission::Draft;
 use super::backpressure::{Backpressure, MIN_BACKLOG_AGE};
 use super::clearance::{CheckSender, Claim, Clearance};
 use super::handover::Handovers;
-use super::republisher::Republisher;
 use super::session::{OVERLOAD_TIMEOUT, Pause, Session};
-use super::wait_list::{WaitList, Watermark};
+use super::wait_list::WaitList;
 use crate::crypto::SigningKey;
-use crate::replica::broadcast::lineage::Lineage;
 use crate::replica::broadcast::pacer::Pacer;
 use crate::replica::broadcast::tally::Tally;
 use crate::replica::outbox::{CHAIN_UNSYNCED_BYTES, Outbox};
 use crate::state::DurableState;
 use crate::state::record::{Delivery, Record};
-use crate::types::batch::VerifiedBatch;
-use crate::types::ids::{Height, LogIndex, NodeId};
+use crate::types::ids::{Height, NodeId};
 use crate::types::names::{ProducerKey, ProducerName};
-use crate::types::output::{ClientId, Outgoing, Receipt, RefusalReason, SessionEvent, SessionId};
+use crate::types::output::{
+    ClientId, Outgoing, Output, Receipt, RefusalReason, SessionEvent, SessionId,
+};
 use crate::types::submission::Submission;
 use crate::wire::PeerMessage;
 use crate::wire::feed::{Lane, MIN_STRIPED_BYTES};
@@ -91,7 +90,9 @@ pub(crate) struct Batcher {
     check_sender: CheckSender,
     backpressure: Backpressure,
     handovers: Handovers,
-    republisher: Republisher,
+    /// O6: these take no further submission until the driver closes them.
+    aborted_sessions: BTreeSet<SessionId>,
+    was_writer: bool,
     had_outage: bool,
     queued_bytes: usize,
     max_queued_bytes: usize,
@@ -128,31 +129,12 @@ impl Batcher {
     }
 
     pub(crate) fn handle_submission(&mut self, id: SessionId, submission: Submission) {
-        self.queue_submission(id, submission, false);
-    }
-
-    /// D6: takes the answer to the republisher's query.
-    pub(crate) fn handle_loaded_batch(
-        &mut self,
-        index: LogIndex,
-        batch: Option<&VerifiedBatch>,
-        state: &DurableState,
-    ) {
-        for (id, submission) in self.republisher.create_submissions(index, batch, state) {
-            self.queue_submission(id, submission, true);
+        if self.aborted_sessions.contains(&id) {
+            return;
         }
-    }
-
-    fn has_queue_capacity(&self) -> bool {
-        self.queued_bytes < self.max_queued_bytes
-    }
-
-    fn queue_submission(&mut self, id: SessionId, submission: Submission, is_republishing: bool) {
-        // Copies had capacity at their query. The sessions that wait for them must not displace them.
-        let has_capacity = is_republishing || self.has_queue_capacity();
+        let has_capacity = self.queued_bytes < self.max_queued_bytes;
         self.sessions.entry(id).or_insert_with(|| {
-            let mut clearance = Clearance::new(&submission).filter(|_| self.has_siblings);
-            clearance.iter_mut().for_each(|it| it.is_republishing = is_republishing);
+            let clearance = Clearance::new(&submission).filter(|_| self.has_siblings);
             self.sessions_by_producer.extend(clearance.as_ref().map(|it| (it.producer(), id)));
             (submission.client, Session::new(clearance))
         });
@@ -173,6 +155,7 @@ impl Batcher {
     }
 
     pub(crate) fn close_session(&mut self, id: SessionId) {
+        self.aborted_sessions.remove(&id);
         if let Some((_, session)) = self.sessions.remove(&id) {
             self.queued_bytes -= session.queued_bytes();
             self.run_queue.retain(|turn| turn.session != id);
@@ -182,6 +165,12 @@ impl Batcher {
                 self.sessions_by_producer.remove(&(clearance.producer(), id));
             }
         }
+    }
+
+    /// O5: the siblings that have not responded to a check for a producer that moves from them,
+    /// each with the time of the last such request.
+    pub(crate) fn awaited_siblings(&mut self) -> &mut BTreeMap<NodeId, Duration> {
+        &mut self.check_sender.awaited_siblings
     }
 
     pub(crate) fn handle_disconnected(&mut self, peer: NodeId) {
@@ -206,11 +195,12 @@ impl Batcher {
         outbox: &mut Outbox,
     ) {
         let (round, numbers, has_yielded, is_granted) = match check {
-            NumberCheck::Request { round, kind, producers, known_slots } => {
+            NumberCheck::Request { round, kind, producers, incarnation } => {
+                self.check_sender.reservations.handle_incarnation(peer, incarnation);
                 let mut parts = BTreeMap::<_, Vec<_>>::new();
                 for (id, producer) in producers {
                     let answer = self.answer_request(now, peer, producer, kind, state);
-                    let number = state.get_claimed_number(peer, producer, &known_slots);
+                    let number = state.get_sibling_number(peer, producer);
                     parts.entry(answer).or_default().push((id, number));
                 }
                 for (answer, numbers) in parts {
@@ -372,12 +362,34 @@ impl Batcher {
         Some(due_times.into_iter().flatten().min()?.max(next_draft_at))
     }
 
+    /// O6: ends every reservation, and each session that has an undelivered batch. Another writer may
+    /// replace that, so the IDs in its receipts can come to name other messages.
+    fn abort_sessions(&mut self, outbox: &mut Outbox) {
+        let clearances = self.sessions.values_mut().filter_map(|it| it.1.clearance.as_mut());
+        clearances.for_each(Clearance::cancel_reservation);
+        self.in_flight_bytes.clear();
+        for Admission { session: id, .. } in std::mem::take(&mut self.admissions) {
+            if !self.sessions.contains_key(&id) {
+                continue;
+            }
+            self.close_session(id);
+            self.aborted_sessions.insert(id);
+            outbox.confirmations.remove_session(id);
+            outbox.push_output(Output::Session(id, SessionEvent::Aborted));
+        }
+    }
+
     pub(crate) fn issue_receipts(
         &mut self,
         now: Duration,
         state: &DurableState,
         outbox: &mut Outbox,
     ) {
+        // A writer's chain ends with the batch that it signed last, so a height implies a digest.
+        let is_writer = state.is_writer();
+        if std::mem::replace(&mut self.was_writer, is_writer) && !is_writer {
+            self.abort_sessions(outbox);
+        }
         self.handovers.advance(now, state);
         let delivered_height = state.own_chain().delivered_height();
         while let Some(Admission { session: id, client, size_bytes, receipts, .. }) =
@@ -407,16 +419,12 @@ impl Batcher {
         &mut self,
         now: Duration,
         tally: &Tally,
-        lineages: &[Lineage],
         state: &DurableState,
         outbox: &mut Outbox,
     ) {
-        self.check_sender.send_requests(now, lineages, state, outbox);
+        self.check_sender.send_requests(now, state, outbox);
         // A suspension also ends without a draft.
         self.backpressure.advance(now, &self.in_flight_bytes);
-        if self.has_queue_capacity() {
-            self.republisher.submit_query(outbox);
-        }
         let has_lease =
             |id| self.sessions[&id].1.clearance.as_ref().is_some_and(|it| it.has_lease(now));
         self.handovers.release_events(now, has_lease, tally, state, outbox);
@@ -450,6 +458,10 @@ impl Batcher {
         self.had_outage = outage.is_some();
         self.wake_sessions(self.wait_list.list_expired(wake_time));
         self.check_sender.reservations.advance(now, state.committee());
+        if self.check_sender.reservations.remove_fenced_nodes(state) {
+            let clearances = self.sessions.values_mut().filter_map(|it| it.1.clearance.as_mut());
+            self.check_sender.restart_checks(now, clearances);
+        }
         self.renew_clearances(now, state);
         // D4, G4: empty batches release the fingerprints that cause these outages.
         let may_send = matches!(
@@ -471,9 +483,6 @@ impl Batcher {
         self.draft_deadline = None;
         let split_bytes = self.choose_split_bytes(state);
         loop {
-            for id in self.republisher.check_conflicts(state) {
-                self.close_session(id);
-            }
             let mut draft = Draft::new(state, outage.clone(), self.is_log_complete);
             draft.limit_body(outbox.space.get_publishable_bytes(state));
             draft.split_at(split_bytes);
@@ -571,22 +580,7 @@ impl Batcher {
         let (old_bytes, mut receipts) = (session.queued_bytes(), Vec::new());
         let (state, producer) =
             (draft.state(), session.clearance.as_ref().map(Clearance::producer));
-        let republished = producer.and_then(|it| Some((it, self.republisher.get_source(it, id)?)));
-        // D6: an opening may have dropped the batch, or a sibling may have copied it.
-        if let Some((producer, source)) = republished
-            && state.find_superseded_batch(producer) != Some(source)
-        {
-            self.close_republication(id, producer);
-            return self.republisher.request_copies(producer, client, state);
-        }
-        if republished.is_some_and(|(producer, _)| !self.republisher.is_compared(producer)) {
-            return self.run_queue.push(turn);
-        }
-        let mut needs_copies = true;
         match session.fill_draft(now, draft, &mut receipts) {
-            Some(Pause::Event(event)) if republished.is_some() => {
-                needs_copies = matches!(event, SessionEvent::Compare(_));
-            }
             Some(Pause::Event(event)) => {
                 if let (SessionEvent::Compare(_), Some(clearance)) =
                     (&event, &mut session.clearance)
@@ -612,15 +606,7 @@ impl Batcher {
                 let clearance = session.clearance.as_ref();
                 self.handovers.push_event(now, id, clearance, event, draft.state(), outbox);
             }
-            Some(Pause::Wait(wait)) => {
-                if let Watermark::ProducerSequence(node, required) = wait.watermark
-                    && state.committee().get_firm_of(state.node()).contains(&node)
-                    && required.is_named()
-                {
-                    self.republisher.request_copies(required, client, state);
-                }
-                self.wait_list.insert(id, wait);
-            }
+            Some(Pause::Wait(wait)) => self.wait_list.insert(id, wait),
             None => {}
         }
         // S2: a check counts this node, which may have forgotten acks and yields.
@@ -631,7 +617,6 @@ impl Batcher {
         self.queued_bytes -= size_bytes;
         if !receipts.is_empty() {
             if let Some(producer) = producer {
-                self.republisher.handle_admission(producer, receipts[0].producer_sequence);
                 self.backpressure.handle_admission(producer);
             }
             self.virtual_time = self.virtual_time.max(turn.finish_time);
@@ -649,17 +634,7 @@ impl Batcher {
         }
         if session.is_runnable() {
             self.run_queue.push(turn);
-        } else if let Some((producer, _)) = republished.filter(|_| !session.is_waiting()) {
-            self.close_republication(id, producer);
         }
-        if let Some(producer) = producer.filter(|_| needs_copies) {
-            self.republisher.request_copies(producer, client, state);
-        }
-    }
-
-    fn close_republication(&mut self, id: SessionId, producer: ProducerKey) {
-        self.close_session(id);
-        self.republisher.remove(producer);
     }
 
     fn get_in_flight_bytes(&self, client: ClientId) -> usize {

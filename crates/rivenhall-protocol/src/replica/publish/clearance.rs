@@ -10,10 +10,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::republisher::list_known_slots;
 use super::reservations::Reservations;
 use crate::membership::committee::Committee;
-use crate::replica::broadcast::lineage::Lineage;
 use crate::replica::outbox::Outbox;
 use crate::state::DurableState;
 use crate::types::ids::NodeId;
@@ -138,8 +136,6 @@ pub(super) struct Claim {
 #[derive(Clone, Debug)]
 pub(super) struct Clearance {
     producer: ProducerKey,
-    /// Whether the session sends copies from a superseded batch, which therefore does not block it.
-    pub(super) is_republishing: bool,
     /// The session's queued numbers are `next_number..end_number`.
     next_number: u64,
     end_number: u64,
@@ -158,7 +154,6 @@ impl Clearance {
     pub(super) fn new(first: &Submission) -> Option<Self> {
         first.producer.is_named().then(|| Self {
             producer: first.producer.to_key(),
-            is_republishing: false,
             next_number: first.first_number,
             end_number: first.first_number,
             is_continuing: false,
@@ -257,8 +252,7 @@ impl Clearance {
     }
 
     fn get_sibling_number(&self, state: &DurableState) -> u64 {
-        let is_omitted = |sibling| self.is_republishing && state.is_superseded(sibling);
-        state.compute_sibling_number(state.node(), self.producer, is_omitted)
+        state.get_sibling_number(state.node(), self.producer)
     }
 
     fn get_reached_number(&self, state: &DurableState) -> u64 {
@@ -324,6 +318,8 @@ pub(super) struct CheckSender {
     sent_rounds: VecDeque<SentRound>,
     /// The siblings that have not responded since they were last asked.
     silent_siblings: BTreeSet<NodeId>,
+    /// O5: those of them that a producer moves from, each with the time of the last such request.
+    pub(super) awaited_siblings: BTreeMap<NodeId, Duration>,
     /// The index of the last round that each peer has responded to, however late.
     answered_indexes: BTreeMap<NodeId, u64>,
     lease_duration: Duration,
@@ -363,6 +359,7 @@ impl CheckSender {
     /// Returns `None` for a response that is too old, or is for an earlier process.
     pub(super) fn accept_response(&mut self, peer: NodeId, round: CheckRound) -> Option<SentRound> {
         self.silent_siblings.remove(&peer);
+        self.awaited_siblings.remove(&peer);
         if round.nonce != self.round.nonce {
             return None;
         }
@@ -433,6 +430,18 @@ impl CheckSender {
         self.requests.insert(id, request);
     }
 
+    /// O5: repeats the pending checks at once, without the yields that a handover has ended.
+    pub(super) fn restart_checks<'a>(
+        &mut self,
+        now: Duration,
+        clearances: impl Iterator<Item = &'a mut Clearance>,
+    ) {
+        for check in clearances.filter_map(|clearance| clearance.pending.as_mut()) {
+            check.yielded_until = check.yielded_until.min(now);
+            self.renew_at = Some(now);
+        }
+    }
+
     /// When that is due, repeats the pending checks, renews the leases and returns true.
     pub(super) fn renew_clearances<'a>(
         &mut self,
@@ -461,7 +470,6 @@ impl CheckSender {
     pub(super) fn send_requests(
         &mut self,
         now: Duration,
-        lineages: &[Lineage],
         state: &DurableState,
         outbox: &mut Outbox,
     ) {
@@ -472,20 +480,22 @@ impl CheckSender {
         let mut rounds = BTreeMap::<CheckKind, [Vec<_>; 2]>::new();
         for (id, request) in std::mem::take(&mut self.requests) {
             self.reservations.handle_request(now, node, request.producer, request.kind, state);
+            let source = state.find_last_sibling(request.producer);
+            self.awaited_siblings.extend(source.map(|sibling| (sibling, now)));
             let [for_siblings, for_other_peers] = rounds.entry(request.kind).or_default();
             for_siblings.push((id, request.producer));
             for_other_peers.extend(request.is_broadcast.then_some((id, request.producer)));
         }
         let max_age = get_reservation_duration(CheckKind::Retry, committee);
         while self.sent_rounds.pop_front_if(|it| now >= it.sent_at + max_age).is_some() {}
-        let known_slots = list_known_slots(lineages, state);
+        let incarnation = state.own_chain().acked_tip().incarnation;
         for (kind, [for_siblings, for_other_peers]) in rounds {
             for peer in committee.node_ids().filter(|&peer| peer != node) {
                 let is_sibling = committee.get_firm_of(node).contains(&peer);
                 let entries = if is_sibling { &for_siblings } else { &for_other_peers };
                 for producers in entries.chunks(NumberCheck::MAX_ENTRIES).map(Vec::from) {
-                    let (round, known_slots) = (self.round, known_slots.clone());
-                    let request = NumberCheck::Request { round, kind, producers, known_slots };
+                    let round = self.round;
+                    let request = NumberCheck::Request { round, kind, producers, incarnation };
                     outbox.send_immediately(peer, PeerMessage::NumberCheck(request));
                 }
             }

@@ -5,7 +5,6 @@ mod backpressure;
 pub(super) mod batcher;
 mod clearance;
 mod handover;
-mod republisher;
 mod reservations;
 pub(super) mod session;
 pub(super) mod wait_list;

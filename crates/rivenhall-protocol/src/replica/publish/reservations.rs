@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::clearance::{get_lease_duration, get_reservation_duration};
 use crate::membership::committee::Committee;
 use crate::state::DurableState;
-use crate::types::ids::{LogIndex, NodeId};
+use crate::types::ids::{Incarnation, LogIndex, NodeId};
 use crate::types::names::ProducerKey;
 use crate::wire::number_check::CheckKind;
 
@@ -57,6 +57,8 @@ pub(super) struct Reservations {
     entries: BTreeMap<NodeId, BTreeMap<ProducerKey, Entry>>,
     /// By sibling, until when a batch that it has signed under a yield may still be arriving.
     late_until: BTreeMap<NodeId, Duration>,
+    /// By peer, the highest writer incarnation in its requests.
+    incarnations: BTreeMap<NodeId, Incarnation>,
     has_restarted: bool,
     /// When all that an earlier process has granted or yielded has expired.
     forgotten_until: Option<Duration>,
@@ -94,6 +96,26 @@ impl Reservations {
             }
             self.prune_at = now + get_lease_duration(committee);
         }
+    }
+
+    pub(super) fn handle_incarnation(&mut self, peer: NodeId, incarnation: Incarnation) {
+        let highest = self.incarnations.entry(peer).or_default();
+        *highest = incarnation.max(*highest);
+    }
+
+    /// O5: ends the grants and yields of every incarnation that a delivered opening has fenced. All
+    /// that it can get certified is delivered. Returns whether a sibling's have ended.
+    pub(super) fn remove_fenced_nodes(&mut self, state: &DurableState) -> bool {
+        let is_fenced = |&node: &NodeId, incarnation: &mut Incarnation| {
+            *incarnation < state.get_chain(node).delivered_tip().incarnation
+        };
+        let mut has_sibling = false;
+        for (node, _) in self.incarnations.extract_if(.., is_fenced) {
+            self.entries.remove(&node);
+            self.late_until.remove(&node);
+            has_sibling |= state.committee().get_firm_of(state.node()).contains(&node);
+        }
+        has_sibling
     }
 
     /// Its grants remain, because it may still reach other nodes.

@@ -1,5 +1,5 @@
-//! A recovery: announce an incarnation (S3), catch up with a quorum's acks of it (S4), and open
-//! it (S5).
+//! A recovery: announce an incarnation (S3), and catch up with a quorum's acks of it (S4). The
+//! node then votes again, whatever its siblings do to its chain. `takeover` opens that.
 //!
 //! Whatever this node helped to certify before it lost its disk, an honest member of that quorum
 //! has acked too. So tips that cover the quorum's contradict no forgotten ack that matters.
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::QUERY_INTERVAL;
 use super::coverage::{Report, is_reply};
-use super::exchange::{Exchange, send_message};
+use super::exchange::{ANNOUNCEMENT_INTERVAL, Exchange, send_announcement};
 use crate::crypto::SigningKey;
 use crate::replica::broadcast::intake;
 use crate::replica::broadcast::lineage::Lineage;
@@ -18,12 +18,10 @@ use crate::replica::broadcast::tally::Tally;
 use crate::replica::outbox::Outbox;
 use crate::state::record::Record;
 use crate::state::{DurableState, RecoveryRecord};
-use crate::types::ack::{Ack, ReleaseProof, VerifiedAck};
-use crate::types::batch::VerifiedBatch;
-use crate::types::header::{HeaderFields, Slot, Tip};
+use crate::types::ack::{Ack, ReleaseProof};
+use crate::types::header::{Slot, Tip};
 use crate::types::ids::{Incarnation, NodeId};
 use crate::types::incarnation::{Announcement, SignedAnnouncement};
-use crate::types::opening::Opening;
 use crate::types::output::{Outgoing, Output};
 use crate::types::progress::Progress;
 use crate::wire::PeerMessage;
@@ -31,14 +29,13 @@ use crate::wire::recovery_message::{AncestorQuery, RecoveryMessage};
 
 /// A scan compares every peer's tips with this node's.
 const SCAN_INTERVAL: Duration = Duration::from_millis(50);
-const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(600);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Adoption {
     nonce: u128,
     /// S3: the lowest round that is above every forgotten announcement.
     min_round: u64,
-    /// The one to open. Never taken from the disk, which may be older than that incarnation's
+    /// The final one. Never taken from the disk, which may be older than that incarnation's
     /// statements.
     announcement: Option<SignedAnnouncement>,
     /// That of the last round that this process has started.
@@ -111,6 +108,7 @@ impl Adoption {
         }
     }
 
+    /// Returns the final announcement once the recovery has ended.
     pub(super) fn advance(
         &mut self,
         now: Duration,
@@ -118,26 +116,27 @@ impl Adoption {
         tally: &Tally,
         state: &mut DurableState,
         outbox: &mut Outbox,
-    ) {
+    ) -> Option<SignedAnnouncement> {
         self.scan_at = now + SCAN_INTERVAL;
         adopt_tips(tally, state, outbox);
         let highest = state.get_incarnation(state.node());
         self.announcement.take_if(|announcement| announcement.incarnation < highest);
         let peers = state.committee().node_ids();
-        let acks = Vec::from_iter(peers.filter_map(|peer| self.find_ack(peer, tally, state)));
-        let quorum = acks.get(..state.committee().quorum());
-        self.covered_count =
-            self.announcement.as_ref().map_or(0, |_| quorum.unwrap_or(&acks).len());
-        if let Some((announcement, quorum)) = self.announcement.clone().zip(quorum) {
-            return open_incarnation(announcement, quorum, key, state, outbox);
-        } else if quorum.is_some() || state.get_incarnation(state.node()) == Incarnation(0) {
+        let report_count = peers.filter(|&peer| self.has_report(peer, tally, state)).count();
+        let quorum = state.committee().quorum();
+        self.covered_count = self.announcement.as_ref().map_or(0, |_| report_count.min(quorum));
+        if self.covered_count == quorum {
+            complete_recovery(state, outbox);
+            return self.announcement.take();
+        } else if report_count >= quorum || highest == Incarnation(0) {
             self.start_round(now, key, state, outbox);
         }
         if now >= self.announce_at {
             self.announce_at = now + ANNOUNCEMENT_INTERVAL;
-            send_announcement(tally, state, outbox);
+            repeat_announcement(tally, state, outbox);
             send_release(key, state, outbox);
         }
+        None
     }
 
     /// S3: a round starts only once q peers have recorded the previous one. So no announcement is
@@ -160,37 +159,30 @@ impl Adoption {
         self.announce_at = now;
     }
 
-    /// An ack of `peer` that names this node's incarnation and satisfies B8. If that incarnation is
-    /// the one to open, the ack must also be covered.
-    fn find_ack(
-        &mut self,
-        peer: NodeId,
-        tally: &Tally,
-        state: &DurableState,
-    ) -> Option<Arc<VerifiedAck>> {
-        let newest = tally.get_newest_ack(peer).filter(|ack| is_reply(ack, state))?;
+    /// Whether an ack of `peer` names this node's incarnation and satisfies B8. If that incarnation is
+    /// the final one, the ack must also be covered.
+    fn has_report(&mut self, peer: NodeId, tally: &Tally, state: &DurableState) -> bool {
+        let Some(newest) = tally.get_newest_ack(peer).filter(|ack| is_reply(ack, state)) else {
+            return false;
+        };
         let create_report = || Report::new(Arc::clone(newest), state);
         let report = self.reports.entry(peer).or_insert_with(create_report);
         if report.is_outdated(newest, state) {
             *report = create_report();
         }
-        let is_sufficient = match self.announcement {
+        match self.announcement {
             Some(_) => report.update_coverage(state),
             None => state.is_current(&report.ack.statement),
-        };
-        is_sufficient.then(|| Arc::clone(&report.ack))
+        }
     }
 }
 
 /// Repeats this node's highest announcement to the peers whose acks do not name it.
-fn send_announcement(tally: &Tally, state: &DurableState, outbox: &mut Outbox) {
+fn repeat_announcement(tally: &Tally, state: &DurableState, outbox: &mut Outbox) {
     let node = state.node();
     let Some(announcement) = state.announcements().find(|it| it.node == node) else { return };
-    for peer in state.committee().node_ids().filter(|&peer| peer != node) {
-        if tally.get_newest_ack(peer).is_none_or(|ack| !is_reply(ack, state)) {
-            send_message(peer, RecoveryMessage::Announcement(announcement.clone()), outbox);
-        }
-    }
+    let is_unaware = |peer| tally.get_newest_ack(peer).is_none_or(|ack| !is_reply(ack, state));
+    send_announcement(announcement, is_unaware, state, outbox);
 }
 
 /// G1: peers that are full because of this node could not deliver the tips that it has no space to
@@ -217,47 +209,9 @@ fn adopt_tips(tally: &Tally, state: &mut DurableState, outbox: &mut Outbox) {
     }
 }
 
-/// S5: extends this node's acked tip with an opening batch, unless its chain is forked.
-fn open_incarnation(
-    announcement: SignedAnnouncement,
-    acks: &[Arc<VerifiedAck>],
-    key: &SigningKey,
-    state: &mut DurableState,
-    outbox: &mut Outbox,
-) {
+fn complete_recovery(state: &mut DurableState, outbox: &mut Outbox) {
     if !state.unreported_chains().is_empty() {
         outbox.append_record(state, Record::Recovery(RecoveryRecord::Unreported([].into())));
     }
-    if state.own_chain().evidence.is_some() {
-        outbox.append_record(state, Record::Recovery(RecoveryRecord::Completion));
-        return;
-    }
-    let (node, parent) = (state.node(), state.own_chain().acked_tip());
-    let truncation = RecoveryRecord::Truncation { chain: node, height: parent.height };
-    outbox.append_record(state, Record::Recovery(truncation));
-    let batch = sign_opening(announcement, acks, key, state);
-    let index = outbox.append_record(state, Record::Batch(batch));
     outbox.append_record(state, Record::Recovery(RecoveryRecord::Completion));
-    outbox.push_output(Output::Broadcast(Outgoing::Batch(index)));
-}
-
-/// The child of this node's last stored batch, which is its acked tip and covers `acks`. It closes a
-/// forked chain (S6).
-pub(super) fn sign_opening(
-    announcement: SignedAnnouncement,
-    acks: &[Arc<VerifiedAck>],
-    key: &SigningKey,
-    state: &DurableState,
-) -> Arc<VerifiedBatch> {
-    let (node, parent) = (state.node(), state.own_chain().acked_tip());
-    let acks = acks.iter().map(|ack| ack.prove_tip(node)).collect();
-    let opening = Opening { announcement, parent_incarnation: parent.incarnation, acks };
-    let (committee, dependencies) = (state.committee(), state.delivered_heights().collect());
-    let mut fields =
-        HeaderFields::new_child(committee, node, state.own_chain().stored_header(), dependencies);
-    if state.own_chain().evidence.is_some() {
-        fields.producer_expiry_unix_ms = HeaderFields::CLOSING_EXPIRY_UNIX_MS;
-    }
-    let batch = opening.sign(fields, committee, key).verify_content(committee);
-    Arc::new(batch.expect("covered acks form a valid opening"))
 }

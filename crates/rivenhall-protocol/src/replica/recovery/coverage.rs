@@ -7,22 +7,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::exchange::send_message;
-use crate::replica::broadcast::tally::Tally;
 use crate::replica::outbox::Outbox;
 use crate::state::DurableState;
 use crate::types::ack::VerifiedAck;
-use crate::types::ack_tips::TipStatus;
 use crate::types::counters::Counter;
 use crate::types::header::{Slot, Tip};
 use crate::types::ids::{Incarnation, NodeId};
-use crate::types::incarnation::SignedAnnouncement;
 use crate::wire::recovery_message::{AncestorQuery, RecoveryMessage};
 
 #[derive(Clone, Debug)]
 pub(super) struct Report {
     /// The peer's first reply. Under load its newest ack is always ahead.
     pub(super) ack: Arc<VerifiedAck>,
-    /// The other senders' chains that this node has not covered yet.
+    /// The chains that this node has not covered yet.
     uncovered_chains: Vec<NodeId>,
     /// For the chains whose reported tip is superseded.
     ancestors: BTreeMap<NodeId, Ancestor>,
@@ -39,18 +36,14 @@ struct Ancestor {
 
 impl Report {
     pub(super) fn new(ack: Arc<VerifiedAck>, state: &DurableState) -> Self {
-        let other_chains = state.committee().node_ids().filter(|&chain| chain != state.node());
-        Self { ack, uncovered_chains: other_chains.collect(), ancestors: BTreeMap::new() }
+        let uncovered_chains = state.committee().node_ids().collect();
+        Self { ack, uncovered_chains, ancestors: BTreeMap::new() }
     }
 
-    /// Whether the peer's `newest` reply must replace this one. An opening needs a signed tip of
-    /// this node's chain, so no ancestor can stand in for that.
+    /// Whether the peer's `newest` reply must replace this one.
     pub(super) fn is_outdated(&self, newest: &VerifiedAck, state: &DurableState) -> bool {
-        let node = state.node();
         !is_reply(&self.ack, state)
             || self.ack.statement.version().0 != newest.statement.version().0
-            || (self.ack.get_entry(node) != newest.get_entry(node)
-                && !self.is_chain_covered(node, state))
     }
 
     /// Returns whether the report counts towards the end of the recovery.
@@ -60,10 +53,7 @@ impl Report {
             !(self.is_chain_delivered(it, state) && self.is_chain_covered(it, state))
         });
         self.uncovered_chains = chains;
-        self.uncovered_chains.is_empty()
-            && self.is_chain_delivered(state.node(), state)
-            && self.is_chain_covered(state.node(), state)
-            && state.is_current(&self.ack.statement)
+        self.uncovered_chains.is_empty() && state.is_current(&self.ack.statement)
     }
 
     /// B9: whatever a client has seen, an honest reporter has delivered. This holds also for a forked
@@ -73,12 +63,13 @@ impl Report {
     }
 
     fn is_chain_covered(&self, sender: NodeId, state: &DurableState) -> bool {
-        let chain = state.get_chain(sender);
-        let tips = [self.ack.get_tip(sender), self.get_ancestor(sender).tip];
+        let (chain, entry) = (state.get_chain(sender), self.ack.get_entry(sender));
+        // O4: this node may have reported for that incarnation, and must never vote below it again.
+        let is_recorded = entry.writer_incarnation()
+            <= state.get_writer_incarnation(sender).max(chain.acked_tip().incarnation);
+        let tips = [entry.tip, self.get_ancestor(sender).tip];
         chain.evidence.is_some()
-            || (self.ack.get_entry(sender).is_reported()
-                && (sender != state.node() || is_opening_report(&self.ack, state))
-                && tips.into_iter().any(|tip| chain.covers(tip)))
+            || (entry.is_reported() && is_recorded && tips.into_iter().any(|tip| chain.covers(tip)))
     }
 
     fn get_ancestor(&self, chain: NodeId) -> Ancestor {
@@ -125,7 +116,7 @@ impl Report {
             if let Some(batch) = chain.get_pending(tip.height.min(chain.stored_height())) {
                 send_message(peer, RecoveryMessage::Probe(batch.header.clone()), outbox);
             }
-            if tip.incarnation < state.get_incarnation(sender) {
+            if tip.incarnation < state.get_writer_incarnation(sender) {
                 outbox.counters.increment(Counter::AncestorRequested);
                 let query = AncestorQuery { chain: sender, max_slot, ack_version };
                 send_message(peer, RecoveryMessage::AncestorRequest(query), outbox);
@@ -137,35 +128,6 @@ impl Report {
 /// S3: whether the signer had recorded this node's incarnation.
 pub(super) fn is_reply(ack: &VerifiedAck, state: &DurableState) -> bool {
     ack.statement.incarnations.get_incarnation(state.node()) == state.get_incarnation(state.node())
-}
-
-/// S5: whether the tip of this node's chain has the status that an opening requires.
-fn is_opening_report(ack: &VerifiedAck, state: &DurableState) -> bool {
-    let node = state.node();
-    ack.get_entry(node).status == TipStatus::new_superseded(state.get_incarnation(node))
-}
-
-/// S5: the newest acks, this node's included, that an opening of its incarnation may carry.
-pub(super) fn list_replies<'a>(
-    tally: &'a Tally,
-    state: &'a DurableState,
-) -> impl Iterator<Item = &'a Arc<VerifiedAck>> {
-    let acks = state.committee().node_ids().filter_map(|signer| tally.get_newest_ack(signer));
-    acks.filter(|ack| {
-        is_reply(ack, state) && state.is_current(&ack.statement) && is_opening_report(ack, state)
-    })
-}
-
-/// This node's announcement, and `q` of those acks whose tips its acked branch covers.
-pub(super) fn find_covered_quorum(
-    tally: &Tally,
-    state: &DurableState,
-) -> Option<(SignedAnnouncement, Vec<Arc<VerifiedAck>>)> {
-    let (node, quorum) = (state.node(), state.committee().quorum());
-    let acks = list_replies(tally, state).filter(|it| state.own_chain().covers(it.get_tip(node)));
-    let acks = Vec::from_iter(acks.take(quorum).cloned());
-    let announcement = state.announcements().find(|it| it.node == node)?;
-    (acks.len() == quorum).then(|| (announcement.clone(), acks))
 }
 
 /// This node's answer, if its acked branch still includes every vote that the queried ack did.

@@ -11,8 +11,10 @@ use crate::replica::broadcast::tally::Tally;
 use crate::replica::outbox::Outbox;
 use crate::state::{Chain, DurableState};
 use crate::types::ack::Ack;
+use crate::types::ack_tips::TipStatus;
 use crate::types::header::Tip;
 use crate::types::ids::NodeId;
+use crate::types::incarnation::SignedAnnouncement;
 use crate::types::output::{Outgoing, Output};
 use crate::wire::PeerMessage;
 use crate::wire::recovery_message::{RecoveryMessage, Statements};
@@ -22,14 +24,17 @@ use crate::wire::recovery_message::{RecoveryMessage, Statements};
 const REQUEST_DELAY: Duration = Duration::from_millis(250);
 /// S3: each announcement costs every node a record and an ack.
 const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
+/// A repetition comes after that limit.
+pub(crate) const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(600);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Exchange {
     scheduled_peers: BTreeSet<NodeId>,
     request_at: Option<Duration>,
-    /// By peer and announcing node, the last accepted announcement. With one limit for all peers, a
+    /// By peer, node and whether it is a writer's, the last accepted announcement.
+    /// With one limit for all peers, a
     /// liar could use it up and keep out the proofs that make honest acks count (B8).
-    announcement_limits: BTreeMap<(NodeId, NodeId), AnnouncementLimit>,
+    announcement_limits: BTreeMap<(NodeId, NodeId, bool), AnnouncementLimit>,
 }
 
 #[derive(Clone, Debug)]
@@ -62,16 +67,17 @@ impl Exchange {
         &mut self,
         now: Duration,
         peer: NodeId,
-        node: NodeId,
+        announcement: &SignedAnnouncement,
         is_disk_full: bool,
     ) -> bool {
-        let last = self.announcement_limits.get(&(peer, node));
+        let key = (peer, announcement.node, announcement.incarnation.get_writer().is_some());
+        let last = self.announcement_limits.get(&key);
         let interval =
             last.filter(|_| is_disk_full).map_or(MIN_ANNOUNCEMENT_INTERVAL, |it| it.backoff);
         let is_admitted = last.is_none_or(|it| it.admitted_at + interval <= now);
         if is_admitted {
             let limit = AnnouncementLimit { admitted_at: now, backoff: 2 * interval };
-            self.announcement_limits.insert((peer, node), limit);
+            self.announcement_limits.insert(key, limit);
         }
         is_admitted
     }
@@ -83,10 +89,19 @@ pub(super) fn has_unproven_claim(ack: &Ack, state: &DurableState) -> bool {
         let stored = Tip::from_header(state.get_chain(chain).stored_header());
         ack.get_tip(chain).incarnation > stored.incarnation
     };
+    let is_unproven = |(chain, status): (NodeId, TipStatus)| {
+        (status.is_forked && state.get_chain(chain).evidence.is_none())
+            || status.superseded_by.is_some_and(|it| it > state.get_writer_incarnation(chain))
+    };
+    // Only a writer incarnation can be missing from the voters' incarnations.
+    let has_new_writer = |(chain, tip): (NodeId, Tip)| {
+        tip.incarnation.get_writer().is_some()
+            && (tip.incarnation > state.get_writer_incarnation(chain) || lacks_opening(chain))
+    };
     let mut incarnations = ack.statement.incarnations.0.iter();
     incarnations.any(|&(node, named)| named > state.get_incarnation(node) || lacks_opening(node))
-        || (ack.tips.iter_reports())
-            .any(|(chain, status)| status.is_forked && state.get_chain(chain).evidence.is_none())
+        || ack.tips.iter_reports().any(is_unproven)
+        || state.committee().node_ids().zip(ack.tips.iter_tips()).any(has_new_writer)
 }
 
 pub(super) fn send_response(
@@ -100,13 +115,25 @@ pub(super) fn send_response(
     let statements = Arc::new(Statements {
         ack: acks.into_iter().flatten().max_by_key(|ack| ack.version()).cloned(),
         header: state.get_chain(peer).stored_signed_header().cloned(),
-        announcements: state.announcements().cloned().collect(),
+        announcements: state.list_all_announcements().cloned().collect(),
         evidence: state.evidence().cloned().collect(),
     });
     send_message(peer, RecoveryMessage::Response { nonce, statements }, outbox);
     // A peer that stores a superseded branch does not know at which height to fetch these.
     for batch in state.chains().iter().flat_map(Chain::pending_openings) {
         outbox.push_output(Output::Send(peer, Outgoing::Batch(batch.index)));
+    }
+}
+
+/// Sends `announcement` to each peer that passes `is_recipient`.
+pub(crate) fn send_announcement(
+    announcement: &SignedAnnouncement,
+    is_recipient: impl Fn(NodeId) -> bool,
+    state: &DurableState,
+    outbox: &mut Outbox,
+) {
+    for peer in state.committee().node_ids().filter(|&it| it != state.node() && is_recipient(it)) {
+        send_message(peer, RecoveryMessage::Announcement(announcement.clone()), outbox);
     }
 }
 

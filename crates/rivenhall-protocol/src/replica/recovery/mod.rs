@@ -3,11 +3,9 @@
 
 mod adoption;
 mod announcers;
-mod closure;
 mod conflicts;
 mod coverage;
 mod exchange;
-mod resumption;
 mod settlement;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,9 +14,9 @@ use std::time::Duration;
 
 use self::adoption::Adoption;
 use self::announcers::Announcers;
-use self::closure::Closure;
 use self::conflicts::ConflictClaims;
 use self::exchange::Exchange;
+pub(super) use self::exchange::{ANNOUNCEMENT_INTERVAL, send_announcement};
 use self::settlement::Settlement;
 use super::broadcast::intake::{self, Intake};
 use super::broadcast::own_report::OwnReport;
@@ -27,13 +25,13 @@ use super::outbox::Outbox;
 use super::peers::Peers;
 use super::retention::shares::follow_settling_peer;
 use crate::crypto::SigningKey;
-use crate::crypto::signed::Signed;
+use crate::crypto::signed::{Signable, Signed};
 use crate::state::record::Record;
 use crate::state::{DurableState, RecoveryRecord};
 use crate::types::ack::{Ack, AckStatement, ReleaseProof};
 use crate::types::batch::VerifiedBatch;
-use crate::types::header::{Header, Tip};
-use crate::types::ids::NodeId;
+use crate::types::header::Header;
+use crate::types::ids::{Incarnation, NodeId};
 use crate::types::incarnation::SignedAnnouncement;
 use crate::types::output::{Outgoing, Output, Phase};
 use crate::types::progress::Progress;
@@ -64,7 +62,6 @@ pub(super) struct Recovery {
     exchange: Exchange,
     announcers: Announcers,
     settlement: Settlement,
-    closure: Closure,
     conflict_claims: ConflictClaims,
     /// What each peer has released during its last recovery, or before its absence.
     peer_releases: BTreeMap<NodeId, Arc<ReleaseProof>>,
@@ -79,7 +76,6 @@ impl Recovery {
             exchange: Exchange::default(),
             announcers: Announcers::default(),
             settlement: Settlement::default(),
-            closure: Closure::default(),
             conflict_claims: ConflictClaims::default(),
             peer_releases: BTreeMap::new(),
         }
@@ -118,11 +114,14 @@ impl Recovery {
                 covered_count: adoption.covered_count(),
                 required_count: quorum,
             },
-            Mode::Signing if resumption::is_resuming(state) => Phase::Settling { chain_count: 1 },
-            Mode::Signing => match state.list_unsettled_chains().count() {
-                0 => Phase::Active,
-                chain_count => Phase::Settling { chain_count },
-            },
+            Mode::Signing => {
+                // O6
+                let is_opening = !state.is_own_chain_open() && !state.is_chain_ended(state.node());
+                match state.list_unsettled_chains().count() + usize::from(is_opening) {
+                    0 => Phase::Active,
+                    chain_count => Phase::Settling { chain_count },
+                }
+            }
             Mode::Halted => Phase::Halted,
         }
     }
@@ -133,10 +132,7 @@ impl Recovery {
                 self.exchange.get_timeout().into_iter().chain(self.check_deadline).min()
             }
             Mode::Recovering(adoption) => Some(adoption.timeout()),
-            _ => [self.exchange.get_timeout(), self.settlement.timeout(), self.closure.timeout()]
-                .into_iter()
-                .flatten()
-                .min(),
+            _ => self.exchange.get_timeout().into_iter().chain(self.settlement.timeout()).min(),
         }
     }
 
@@ -165,8 +161,8 @@ impl Recovery {
         match message {
             RecoveryMessage::Announcement(announcement) => {
                 // A node repeats its announcement only if it lacks the ack that names it.
-                if announcement.node == peer
-                    && announcement.incarnation == state.get_incarnation(peer)
+                if announcement.signer() == peer
+                    && announcement.incarnation == state.get_recorded_incarnation(&announcement)
                     && let Some(ack) = tally.get_newest_ack(state.node()).cloned()
                 {
                     outbox
@@ -243,17 +239,18 @@ impl Recovery {
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) {
-        if announcement.incarnation <= state.get_incarnation(announcement.node) {
+        if announcement.incarnation <= state.get_recorded_incarnation(announcement) {
             return;
         }
-        if announcement.node == state.node() {
-            if !resumption::can_resume(announcement.incarnation, state) {
+        // O4: a forgotten writer incarnation is no forgotten vote, and is never opened.
+        if announcement.node == state.node() && announcement.incarnation.get_writer().is_none() {
+            if !can_resume(announcement.incarnation, state) {
                 self.handle_lost_statement(state, outbox);
             }
         } else if !self.exchange.admit_announcement(
             now,
             peer,
-            announcement.node,
+            announcement,
             outbox.space.is_exhausted(),
         ) {
             return;
@@ -290,6 +287,7 @@ impl Recovery {
         }
     }
 
+    /// Returns the announcement of a recovery that has just ended.
     pub(super) fn advance(
         &mut self,
         now: Duration,
@@ -297,17 +295,18 @@ impl Recovery {
         (peers, tally, intake): (&Peers, &Tally, &Intake),
         state: &mut DurableState,
         outbox: &mut Outbox,
-    ) {
+    ) -> Option<SignedAnnouncement> {
         self.conflict_claims.adopt_counts(state, outbox);
-        // S6: one of the two headers is a statement that the log lacks.
+        // B7: one of the two headers is a statement that the log lacks.
         if matches!(self.mode, Mode::Checking(_))
-            && state.needs_closing(state.node())
-            && !state.is_own_chain_closed()
+            && state
+                .get_evidence(state.node())
+                .is_some_and(|it| state.has_witnessed_fork(it.sender()))
         {
             self.handle_lost_statement(state, outbox);
         }
-        let Self { nonce, mode, check_deadline, exchange, announcers, settlement, closure, .. } =
-            self;
+        let Self { nonce, mode, check_deadline, exchange, announcers, settlement, .. } = self;
+        let mut announcement = None;
         announcers.advance(now, state);
         if let Mode::Checking(responders) = mode {
             let committee = state.committee();
@@ -328,7 +327,7 @@ impl Recovery {
         if let Mode::Recovering(adoption) = mode
             && now >= adoption.timeout()
         {
-            adoption.advance(now, key, tally, state, outbox);
+            announcement = adoption.advance(now, key, tally, state, outbox);
             if state.is_recovering() {
                 adoption.send_queries(now, intake.lineages(), exchange, state, outbox);
             } else {
@@ -336,13 +335,10 @@ impl Recovery {
             }
         }
         if matches!(mode, Mode::Signing) {
-            if resumption::is_resuming(state) {
-                resumption::resume_chain(key, tally, state, outbox);
-            }
             settlement.advance(now, state, outbox);
-            closure.advance(now, key, tally, state, outbox);
         }
         exchange.send_requests(now, *nonce, outbox);
+        announcement
     }
 
     /// `proof` must be verified.
@@ -383,28 +379,36 @@ pub(super) fn is_lost_statement(message: &PeerMessage, state: &DurableState) -> 
         PeerMessage::Batch(batch) => is_lost_header(batch.header(), state),
         PeerMessage::Certificate(certificate) if certificate.chain() == state.node() => {
             let (chain, height) = (state.own_chain(), certificate.certified_height());
-            let stored = chain.get_pending(height);
-            !state.is_own_chain_closed()
-                && height > chain.certified_height()
-                && stored.is_none_or(|batch| !certificate.headers.contains(&batch.header))
+            let Some(header) = certificate.headers.iter().find(|it| it.height == height) else {
+                return false;
+            };
+            let is_contradicted =
+                |stored: &Header| stored.incarnation == header.incarnation && stored != header;
+            is_lost_header(header, state)
+                || (state.is_writer()
+                    && chain.get_pending(height).is_some_and(|it| is_contradicted(&it.header)))
         }
         _ => false,
     }
 }
 
 fn is_lost_ack(statement: &AckStatement, state: &DurableState) -> bool {
-    let is_newer = statement.version() > (state.get_incarnation(state.node()), state.ack_counter());
-    // An announcement that this node has taken over must not hide the acks before it.
-    let is_hidden = || {
-        resumption::is_resuming(state)
-            && statement.version().0 >= state.own_chain().acked_tip().incarnation
-            && statement.counter > state.ack_counter()
-    };
-    statement.signer == state.node() && (is_newer || is_hidden())
+    statement.signer == state.node() && statement.version() > state.get_signed_version()
 }
 
+/// Neither a handover nor a batch that one has dropped is lost.
 pub(super) fn is_lost_header(header: &Header, state: &DurableState) -> bool {
-    header.sender == state.node()
-        && !state.is_own_chain_closed()
-        && header.tip().slot() > Tip::from_header(state.own_chain().stored_header()).slot()
+    state.is_above_signed_tip(header)
+}
+
+/// S2: whether `incarnation` is only the first announcement of a recovery, as after a start on an
+/// unmounted volume. The log then lacks no vote, and the node continues in that incarnation.
+///
+/// A recovery signs no ack before `q` peers have recorded its final round, which S2 reveals. A start
+/// among other empty nodes announces round 1 again.
+fn can_resume(incarnation: Incarnation, state: &DurableState) -> bool {
+    let (signing_incarnation, _) = state.get_signed_version();
+    !state.is_recovering()
+        && !incarnation.is_final()
+        && (incarnation.round() == signing_incarnation.round() + 1 || incarnation.round() == 1)
 }

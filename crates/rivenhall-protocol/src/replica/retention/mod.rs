@@ -28,6 +28,7 @@ use super::snapshots::Snapshots;
 use crate::state::DurableState;
 use crate::types::chain_vector::Position;
 use crate::types::consumer::{CommitId, ConsumerName, ReleaseBlocker};
+use crate::types::ids::NodeId;
 use crate::types::maintenance::{Holder, MaintenanceReport, MaintenanceRequest, RetentionStatus};
 use crate::types::output::Output;
 use crate::types::warning::{LimitKind, LimitUsage};
@@ -211,6 +212,12 @@ impl Retention {
         let (chain, kind) = (state.node(), LimitKind::DigestBytes);
         let (count, limit) = self.report.find_digest_excess(chain)?;
         Some(LimitUsage { chain, kind, count, limit, holder: state.find_holder(chain, kind) })
+    }
+
+    /// D4, O5: the siblings that keep this node's chain near one of its limits.
+    pub(super) fn list_holding_siblings(&self, state: &DurableState) -> Vec<NodeId> {
+        let limits = state.list_limit_usage(state.node(), LimitUsage::WARNING_PERCENT);
+        limits.chain(self.find_digest_limit(state)).filter_map(|usage| usage.holder).collect()
     }
 
     /// Who keeps a full node from freeing space. While there is space, whoever is seconds behind.

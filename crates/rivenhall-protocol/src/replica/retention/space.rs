@@ -328,7 +328,11 @@ impl DiskSpace {
                 && self.unmeasured_bytes < self.unreserved_bytes
         };
         let is_awaited_opening = header.is_opening() && state.is_opening_next(header.sender);
-        (is_deliverable || is_awaited_opening || self.is_within_quota(header.sender, state))
+        let is_own = is_recovered_chain(header.sender, state) && !header.is_handover();
+        (is_deliverable
+            || is_awaited_opening
+            || is_own
+            || self.is_within_quota(header.sender, state))
             && (is_within_limits || is_awaited())
             && self.get_batch_capacity(if is_draining { DRAIN_LIMIT } else { ACK_LIMIT }, state)
                 > batch.body().len()
@@ -350,6 +354,7 @@ impl DiskSpace {
         !self.is_exhausted()
             && (is_next_delivery_missing(sender, state)
                 || self.is_within_quota(sender, state)
+                || is_recovered_chain(sender, state)
                 || state.is_opening_next(sender))
     }
 
@@ -387,9 +392,7 @@ impl DiskSpace {
         let is_superseded = state.is_superseded(sender);
         let quota_bytes =
             if is_superseded && state.is_recovering() { 2 * quota_bytes } else { quota_bytes };
-        // S4: a recovery cannot end without the node's own batches, and no liar can add to them.
-        (sender == state.node() && state.is_recovering())
-            || self.is_within_share(sender, state)
+        self.is_within_share(sender, state)
             || chains.iter().map(|chain| chain.pending_bytes()).sum::<usize>() < quota_bytes
             || (is_superseded && self.is_within_superseded_quota(sender, state))
     }
@@ -419,6 +422,11 @@ impl DiskSpace {
     fn get_bytes_above(&self, limit: u64) -> usize {
         if self.is_write_blocked { 0 } else { self.usage.get_bytes_above(limit) as usize }
     }
+}
+
+/// S4: a recovery cannot end without the node's own batches. A liar can add only handovers to them.
+fn is_recovered_chain(sender: NodeId, state: &DurableState) -> bool {
+    sender == state.node() && state.is_recovering()
 }
 
 /// Whether the batch above the delivered tip of `sender` is certified and not stored.

@@ -92,3 +92,9 @@ impl Cluster {
         self.nodes.iter().map(|node| node.get_member(chain).delivered_sequence.0).collect()
     }
 }
+
+/// Drops every frame from or to the node at index `absent`.
+pub(crate) fn run_without(cluster: &mut Cluster, absent: usize, duration: Duration) {
+    cluster
+        .run_with_links(duration, |source, destination| ![source, destination].contains(&absent));
+}

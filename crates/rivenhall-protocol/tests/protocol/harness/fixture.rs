@@ -155,7 +155,8 @@ impl Fixture {
         entries[chain.index()].status = status;
         let AckStatement { signer, counter, mut incarnations, .. } =
             AckStatement::clone(&ack.statement);
-        incarnations.0.extend(status.superseded_by.map(|incarnation| (chain, incarnation)));
+        let voter_incarnation = status.superseded_by.filter(|it| it.get_writer().is_none());
+        incarnations.0.extend(voter_incarnation.map(|incarnation| (chain, incarnation)));
         let (progress, key) = (Progress::clone(&ack.progress), create_key(signer.0));
         Ack::sign(signer, counter, incarnations, entries, progress, &self.committee, &key)
     }
@@ -182,11 +183,67 @@ impl Fixture {
             announcement: self.sign_announcement(sender.0, incarnation),
             parent_incarnation: parent.header.incarnation,
             acks: acks.collect(),
+            evidence: None,
         }
     }
 
+    /// O4: the announcement of `writer` for `chain` in `round`.
+    pub(crate) fn announce_writer(
+        &self,
+        chain: u16,
+        writer: u16,
+        round: u64,
+    ) -> SignedAnnouncement {
+        let create_next = |it: Incarnation, _| it.create_for_writer(NodeId(writer), 0).unwrap();
+        let incarnation = (0..round).fold(Incarnation(0), create_next);
+        let announcement = Announcement { epoch: 0, node: NodeId(chain), incarnation };
+        Signed::new(announcement, &self.committee, &create_key(writer))
+    }
+
+    /// An ack that reports `batch` to the writer of `incarnation`.
+    pub(crate) fn sign_superseded(
+        &self,
+        signer: u16,
+        counter: u64,
+        batch: &Batch,
+        incarnation: Incarnation,
+    ) -> Ack {
+        let ack = self.sign_ack(signer, counter, &[batch], &[]);
+        self.set_status(ack, batch.header.sender, TipStatus::new_superseded(incarnation))
+    }
+
+    /// An opening of `writer` after `parent`, which each of `signers` reports.
+    pub(crate) fn create_handover(
+        &self,
+        writer: u16,
+        round: u64,
+        parent: &Batch,
+        signers: &[u16],
+    ) -> Opening {
+        let chain = parent.header.sender;
+        let announcement = self.announce_writer(chain.0, writer, round);
+        let sign_report = |&signer: &u16| {
+            self.sign_superseded(signer, 1, parent, announcement.incarnation).prove_tip(chain)
+        };
+        let acks = signers.iter().map(sign_report).collect();
+        Opening {
+            announcement,
+            parent_incarnation: parent.header.incarnation,
+            acks,
+            evidence: None,
+        }
+    }
+
+    /// An opening batch of `writer` in which the last `q` nodes report `parent`.
+    pub(crate) fn take_over(&self, writer: u16, round: u64, parent: &Batch) -> Batch {
+        let signers =
+            Vec::from_iter((0..self.committee.size() as u16).rev().take(self.committee.quorum()));
+        self.sign_opening(&self.create_handover(writer, round, parent, &signers), parent)
+    }
+
     pub(crate) fn sign_opening(&self, opening: &Opening, parent: &Batch) -> Batch {
-        let key = create_key(parent.header.sender.0);
+        let writer = opening.announcement.incarnation.get_writer();
+        let key = create_key(writer.unwrap_or(parent.header.sender).0);
         opening.sign(self.draft_child(parent).fields, &self.committee, &key)
     }
 
@@ -227,7 +284,7 @@ impl BatchDraft<'_> {
     }
 
     pub(crate) fn sign(self) -> Batch {
-        let key = create_key(self.fields.sender.0);
+        let key = create_key(self.fields.signer().0);
         self.builder.sign(self.fields, self.committee, &key)
     }
 }

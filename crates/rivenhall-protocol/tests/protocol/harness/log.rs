@@ -12,8 +12,6 @@ pub(crate) struct Log {
     pub(crate) records: Vec<Record>,
     /// G2: if set, closed ranges are served only as this node's shard.
     pub(crate) shard_holder: Option<NodeId>,
-    /// D6: if set, every [`Query::LoadBatch`] fails.
-    pub(crate) has_damaged_batches: bool,
     /// D3: if set, every [`Query::FindCopies`] fails.
     pub(crate) has_damaged_outlines: bool,
 }
@@ -64,9 +62,6 @@ impl Log {
             Query::FindCopies(search) => {
                 let Ok(copies) = search.find_copies(self);
                 Answer::FindCopies(search, (!self.has_damaged_outlines).then_some(copies))
-            }
-            Query::LoadBatch(index) => {
-                Answer::LoadBatch(index, (!self.has_damaged_batches).then(|| self.get_batch(index)))
             }
             Query::Rebuild(rebuild) => Answer::Rebuild(rebuild.run(committee)),
             query => panic!("unexpected {query:?}"),

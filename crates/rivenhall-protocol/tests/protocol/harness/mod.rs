@@ -10,7 +10,7 @@ mod node;
 
 use std::time::Duration;
 
-pub(crate) use cluster::Cluster;
+pub(crate) use cluster::{Cluster, run_without};
 pub(crate) use fixture::{Fixture, ToFrame, create_key, create_message};
 pub(crate) use node::{Node, Restart};
 pub(crate) use rivenhall_protocol::*;

@@ -1,0 +1,40 @@
+# Takeovers
+
+Rules O4 to O7 of the [ownership design](ownership.md), without its tokens. [Recovery](../docs/recovery.md#takeovers) describes them.
+
+## Problem
+
+Only a node itself could decide its chain. Each consequence had got a mechanism of its own:
+
+| A sibling | Blocked | Earlier remedy |
+|---|---|---|
+| Announces a recovery, and stays away | The producers of its acked batches | [Copies](bug-recovering_sibling_blocks_producer.md) in another chain, which put an honest node's ID on a liar's message |
+| Has forked its chain | The release of its firm's fingerprints | A [closing batch](bug-old_disk_stops_firm.md), if the operator restarted that node |
+| Is dead | The same; and a failover, until its lease expired | None |
+| Crashes with an unsent batch | Nothing, but the batch became a [second content](bug-unsent_batch_two_contents.md) | None |
+
+One opening by a sibling settles all four. It replaced `closure.rs`, `resumption.rs`, the republisher, its query of the log and its fetch.
+
+## Decisions
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Where is the writer? | In the incarnation's bits: a flag, 23 of round, 12 of writer, 28 of nonce. Headers, announcements and tips keep their encodings. | A 128-bit incarnation no longer fits one hash block with its tip. A signer field lets two nodes sign under one incarnation. |
+| Does a voter's announcement still supersede its chain? | Yes, until the chain's first writer incarnation, which is above all voters'. Released logs and openings need no second decoder, and a node without siblings recovers in as many round trips as before. | A third kind of announcement. Liars could still use the released kind, so both cases must be safe anyway. |
+| When does a recovery end? | After S4, before the opening | At the opening, as before. A lying sibling could then keep an honest voter out of every quorum. |
+| How does a receipt follow its digest? | A node is the writer only while its stored tip equals its last signed one. Once that fails, sessions with undelivered batches are aborted before any receipt. | A digest per queued receipt, which says the same once per batch. |
+| Which streams end? | Those with an undelivered batch | All. That was built first, and turned the final refusal of a paused node's idle stream into an unknown outcome. |
+| How does the minority of a fork vote for the handover? | It drops its branch, and lists the chain as forked until it has acked a handover. | Dropping it silently, as the closing node did. That node was faulty anyway; an honest one would omit a vote from its next report. |
+| What ends a lease? | The delivery of a later opening, at each peer. A request names its incarnation, so a lagging peer keeps a new grant. | Counting a handed-over sibling as having yielded. Two siblings that take each other over would both send. |
+| Does a failover wait for the handover? | No. Quorum grants still work, so a node that is not current can fail over too. | Waiting, which tokens will do. It would close the crash case of `unsent_batch_two_contents`. |
+| Which held fingerprints start a takeover? | A quarter of a limit | Any that outlive their batch. A node that was stopped for seconds was then taken over for a few bytes. |
+| Must the window shrink, since a liar can pin its siblings' windows too? | No. The quota of superseded batches already bounds the disk. A recovery beside `f` such firms may need more than the minimum budget. | Dividing by the chains of the `f` largest firms. At 64 nodes that admitted 5,381 of the 10,000 messages of the reference burst. |
+
+The ack side of "no message before its opening is delivered" applies only to writer incarnations, so that a backlog that an earlier
+release has acked can still be covered.
+
+## Open
+
+- An incarnation with bit 63 was valid in earlier releases, although only a liar could sign one. Its batches no longer verify.
+  The upgrade's cut has to mark such headers as signed by their sender.
+- A liar can announce the last round, which ends a sibling's chain. An epoch above the round would lift that.
