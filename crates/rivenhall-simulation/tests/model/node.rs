@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rivenhall_protocol::*;
 
-use crate::liar::{CHAIN, COMMITTEE, create_key, sign_acks};
+use crate::liar::{CHAIN, COMMITTEE, SIBLING, create_key, sign_acks};
 
 /// Ends a search that does not converge, before it exhausts the memory.
 const MAX_NODE_STATES: usize = 100_000;
@@ -126,7 +126,18 @@ impl Node {
     }
 
     fn receive_messages(&mut self, messages: &[PeerMessage]) {
-        messages.iter().for_each(|it| self.replica.handle_message(self.now, CHAIN, it.clone()));
+        for message in messages {
+            // S3: time does not pass, so each writer's announcement needs another peer's rate limit.
+            let peer = match message {
+                PeerMessage::Recovery(RecoveryMessage::Announcement(it))
+                    if it.incarnation.get_writer() == Some(SIBLING) =>
+                {
+                    NodeId(u16::from(self.disk.node() == NodeId(0)))
+                }
+                _ => CHAIN,
+            };
+            self.replica.handle_message(self.now, peer, message.clone());
+        }
     }
 
     fn sync_records(&mut self) {
