@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use humantime::Timestamp;
 use rivenhall_node::{ClientEntry, ClientName, NamePattern};
-use rivenhall_protocol::SubjectPattern;
+use rivenhall_protocol::{ConsumerName, SubjectPattern};
 
 use crate::arguments::{FirmArgument, ValidityArgument};
 use crate::output::print_line;
@@ -31,6 +31,9 @@ pub(crate) enum Command {
         #[arg(long = "producer", value_name = "NAME", value_delimiter = ',', requires = "publish")]
         producers: Vec<NamePattern>,
         /// A named consumer that it may resume and commit; a final * matches any suffix
+        ///
+        /// Without this option, a client with --subscribe and without --admin gets `default`, the
+        /// consumer of a node that declares none.
         #[arg(long = "consumer", value_name = "NAME", value_delimiter = ',')]
         consumers: Vec<NamePattern>,
         /// Let it change retention and list all consumers
@@ -70,7 +73,13 @@ pub(super) fn run(command: Command) -> Result<()> {
     | Command::Revoke { client, .. }) = &command;
     let (firm, name) = (client.firm.open_directory()?, client.name.clone());
     let summary = match command {
-        Command::Issue { publish, subscribe, producers, consumers, admin, validity, .. } => {
+        Command::Issue {
+            publish, subscribe, producers, mut consumers, admin, validity, ..
+        } => {
+            // A node keeps every message until some client has committed it under this name.
+            if consumers.is_empty() && !subscribe.is_empty() && !admin {
+                consumers.push(ConsumerName::default().to_string().parse()?);
+            }
             let entry = ClientEntry {
                 serials: Vec::new(),
                 publish,

@@ -8,7 +8,9 @@ use futures::FutureExt;
 use rustix::process::Signal;
 
 use crate::cluster::{Cluster, NODE_COUNT, Workspace};
-use crate::process::{FAILED, INVALID_ARGUMENTS, REFUSED, send_signal, wait_until};
+use crate::process::{
+    FAILED, INVALID_ARGUMENTS, REFUSED, assert_contains, send_signal, wait_until,
+};
 use crate::script::{list_shell_blocks, run_script};
 
 const ASSEMBLE_COMMAND: &str = "committee assemble f0/member.toml f1/member.toml f2/member.toml";
@@ -45,6 +47,46 @@ async fn commands_of_the_deployment_guides_work() {
     for payload in ["pay 100", "pay 200"] {
         assert!(output.contains(&format!(r#""payload":"{payload}""#)), "{output}");
     }
+}
+
+/// Only the disk budget differs from the page, with the limit that allows it.
+#[tokio::test]
+async fn committee_of_the_deployment_page_keeps_publishing_beyond_its_disk_budget() {
+    const MESSAGE_COUNT: usize = 200;
+    let workspace = Workspace::new();
+    workspace.write_file("limits.toml", "range_bytes = 262144");
+    workspace.write_file("input", ("x".repeat(200_000) + "\n").repeat(MESSAGE_COUNT));
+    let mut script =
+        String::from_iter(list_shell_blocks(include_str!("../../../../docs/deployment.md")));
+    for (old, new) in [
+        ("port=7000", format!("port={}", workspace.base_port())),
+        ("committee assemble", "committee assemble --limits limits.toml".to_owned()),
+        (
+            "mkdir members",
+            r#"sed -i '/^\[storage/a disk_budget = "16MiB"' */node-*/node.toml; mkdir members"#
+                .to_owned(),
+        ),
+    ] {
+        assert!(script.contains(old), "the page lacks {old:?}");
+        script = script.replace(old, &new);
+    }
+    script += &format!(
+        r#"rivenhall publish --profile alpha/client-payments/client.toml --subject settlement.order \
+            --timeout 2m --lines input > receipts.jsonl
+        for firm in alpha bravo charlie delta; do
+            until [ "$(wc -l < $firm/instructions.jsonl)" -gt {MESSAGE_COUNT} ]; do sleep 0.1; done
+            rivenhall subscribe --profile $firm/client-operator/client.toml --count 1 2> $firm/replay.log || true
+        done"#
+    );
+    run_script(&workspace, &script).await;
+    assert_eq!(workspace.read_file("receipts.jsonl").lines().count(), MESSAGE_COUNT);
+    for firm in ["alpha", "bravo", "charlie", "delta"] {
+        let lines = workspace.read_file(&format!("{firm}/instructions.jsonl"));
+        assert_eq!(lines.lines().count(), MESSAGE_COUNT + 1, "{firm}");
+        assert_contains(&workspace.read_file(&format!("{firm}/replay.log")), &["deleted"]);
+    }
+    let clients = workspace.read_file("alpha/clients.toml");
+    assert_eq!(clients.matches(r#"consumers = ["default"]"#).count(), 1, "{clients}");
 }
 
 #[tokio::test]
