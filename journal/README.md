@@ -23,6 +23,7 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [damage-repair](damage-repair.md) | A self-verifying patch per damaged delivery |
 | [archive](archive.md) | Self-contained chunks in delivery order, one generation per disk |
 | [archive-environment](archive-environment.md) | The environment may only complete what the file chose |
+| [replay-order](replay-order.md) | A replay reads whole prefixes of generations, and every read checks its order |
 | [peer-transport](peer-transport.md) | Queues of log positions over one TLS connection per pair |
 | [peer-handshakes](peer-handshakes.md) | One firm's authorities per handshake; the busiest source loses its connection |
 | [congestion-control](congestion-control.md) | BBR, restarted before it probes its round trip |

@@ -19,3 +19,5 @@ while one of those indexes is lost. Before it extends the limit, it waits until 
 **Open.** Longer runs found two failures whose causes are unknown. `check_bounded_reads(8, ..)` fails with seed 7768, with and without
 the fix. `check_unbounded_reads` fails with seed 9030, which was not run without the fix at first.
 It fails that way too; see [replay_misorders_after_disk_losses](bug-replay_misorders_after_disk_losses.md).
+
+**Replaced.** That lookup covered only the node's own firm. [replay-order](replay-order.md) removes the limit instead.

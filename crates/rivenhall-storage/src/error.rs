@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use rivenhall_protocol::{Digest, LogIndex, NodeId};
+use rivenhall_protocol::{Digest, LogIndex, MessageId, NodeId};
 
 use crate::envelope::FORMAT_VERSION;
 
@@ -65,6 +65,11 @@ pub enum StorageError {
         "the messages that `until` covers have no causal order, because it omits the first copy of a retried message; pass a cursor that a subscription or the status returned"
     )]
     CyclicEnd,
+    /// B5, D5: the cause is a defect in the program.
+    #[error(
+        "the batch of message {id} would be shown ahead of message {unshown_id}, which precedes it"
+    )]
+    OutOfOrder { id: MessageId, unshown_id: MessageId },
     /// From a reader that must not wait for the archive.
     #[error("the requested data is in the archive, which is busy")]
     NotLocal,

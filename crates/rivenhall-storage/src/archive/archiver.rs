@@ -202,14 +202,14 @@ impl Archiver {
             Some(position) => self.clip_to_floor(position),
             None => self.open_archive()?,
         };
-        let mut is_due = self.is_upload_due(&start, now);
+        let mut is_due = self.is_upload_due(&start, now)?;
         if !self.must_verify_parts && (is_due || now >= self.sample_at) {
             self.sample_at = now + self.options.scrub_interval;
             // A part that cannot be read must not stop the uploads. The scrub reports its error.
             if self.archive.detect_missing_parts(&self.reader).unwrap_or(false) {
                 self.record_mismatch();
                 start = self.open_archive()?;
-                is_due = self.is_upload_due(&start, now);
+                is_due = self.is_upload_due(&start, now)?;
             }
         }
         self.report_position(&start)?;
@@ -427,10 +427,20 @@ impl Archiver {
         Ok(progress)
     }
 
-    fn is_upload_due(&self, position: &LogProgress, now: Duration) -> bool {
+    fn is_upload_due(&self, position: &LogProgress, now: Duration) -> Result<bool> {
         let catalog = self.reader.store.catalog.read();
-        !catalog.progress.has_same_heights(position)
-            && (now >= self.flush_at || position.last_index < catalog.active.first_index())
+        let is_due = !catalog.progress.has_same_heights(position)
+            && (now >= self.flush_at || position.last_index < catalog.active.first_index());
+        let (mut next_index, last_index) = (position.next_index(), catalog.progress.last_index);
+        drop(catalog);
+        while is_due && next_index <= last_index {
+            let entries;
+            (entries, next_index) = self.reader.list_deliveries(next_index)?;
+            if let Some(entry) = entries.first() {
+                return Ok(self.reader.is_confirmed(&entry.delivery));
+            }
+        }
+        Ok(is_due)
     }
 
     /// Uploads the deliveries after `start` that fit in one chunk, and returns the new position.
@@ -464,13 +474,18 @@ impl Archiver {
                 || covers(&store.catalog.read().manifest.stable))
     }
 
-    /// Returns whether `draft` reaches the end of the log.
+    /// Returns whether `draft` reaches the end of the log, or its first unconfirmed delivery.
     fn fill_draft(&self, draft: &mut Draft) -> Result<bool> {
         let last_index = self.reader.store.catalog.read().progress.last_index;
         let mut next_index = draft.start.next_index();
         while next_index <= last_index {
             let (entries, end_index) = self.reader.list_deliveries(next_index)?;
             for entry in entries {
+                // G3: after a disk loss, an unconfirmed batch may never be delivered again. A replay
+                // would then wait at it for good.
+                if !self.reader.is_confirmed(&entry.delivery) {
+                    return Ok(true);
+                }
                 let is_skip = entry.delivery.is_skip();
                 if draft.extract.size_bytes >= self.options.chunk_bytes
                     || (is_skip && !draft.end.has_same_heights(&draft.start))

@@ -1,10 +1,9 @@
 //! All that stays in memory of an archive: one entry for each disk that the node has had.
 //!
 //! A *generation* is a sequence of chunks in the delivery order of one log. Generations overlap,
-//! and a subscription changes from one to the next, and finally to the log, at a causally closed
-//! position.
+//! and a subscription may change to one, and finally to the log, once it covers that one's base.
 
-use rivenhall_protocol::{Committee, Cursor, MessageId, NodeId, Position};
+use rivenhall_protocol::{Committee, Cursor, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
 use super::indexes::ArchiveIdentity;
@@ -63,21 +62,17 @@ impl Layout {
     }
 
     /// The lowest cursor from which the generations continue to `floor`.
-    pub(super) fn extend_floor(&self, mut floor: Cursor) -> Cursor {
-        // A restored backup adds a newer generation that reaches further back than an older one.
-        while let Some((_, start, _)) =
-            self.list_spans(floor.clone()).last().filter(|(_, start, _)| *start != floor)
-        {
-            floor = start;
-        }
-        floor
+    pub(super) fn extend_floor(&self, floor: Cursor) -> Cursor {
+        let bases = self.generations.iter().map(|it| it.base.to_floor_cursor());
+        let starts = bases.filter(|base| merge_ends(&self.list_reachable(base)).includes(&floor));
+        let count_messages = |cursor: &Cursor| Cursor::default().count_uncovered(cursor);
+        starts.chain([floor.clone()]).min_by_key(count_messages).unwrap_or(floor)
     }
 
     /// The last generation, unless the log has deliveries that precede it and that no chunk has.
     pub(super) fn find_continuation(&self, floor: &Cursor) -> Option<&Generation> {
-        self.generations.last().filter(|last| {
-            self.list_spans(last.end.to_cursor()).any(|(_, start, _)| floor.includes(&start))
-        })
+        let newest = *self.list_reachable(floor).first()?;
+        (newest.last_number == self.generations.last()?.last_number).then_some(newest)
     }
 
     /// Newest first, those with the first delivery of `chain` that satisfies `is_reached`.
@@ -106,28 +101,26 @@ impl Layout {
         self.generations.push(generation);
     }
 
-    /// Divides the messages up to `floor` among the generations, newest first, as far back as they leave
-    /// no gap. Each generation serves its messages between the two cursors, which are causally closed.
-    pub(super) fn list_spans(
-        &self,
-        mut floor: Cursor,
-    ) -> impl Iterator<Item = (&Generation, Cursor, Cursor)> {
-        self.generations.iter().enumerate().rev().filter_map(move |(index, generation)| {
-            let (mut base, end) = (generation.base.to_floor_cursor(), generation.end.to_cursor());
-            if !end.includes(&floor) {
-                // G5: a generation that a snapshot ended can be ahead of the older ones on some
-                // chains and behind on others. It then serves only what they lack.
-                let older_ends = self.generations[..index].iter().map(|it| it.end.to_cursor());
-                older_ends.for_each(|older_end| base.merge(&older_end));
-                let union: Cursor = base.entries().chain(end.entries()).collect();
-                if base.includes(&floor) || !union.includes(&floor) {
-                    return None;
-                }
+    /// Newest first, the generations whose base is covered by `cursor`, or by other such generations.
+    pub(super) fn list_reachable(&self, cursor: &Cursor) -> Vec<&Generation> {
+        let mut reachable = Vec::new();
+        loop {
+            let end = merge_ends(&reachable);
+            let next = Vec::from_iter(self.generations.iter().rev().filter(|generation| {
+                let base = generation.base.to_floor_cursor();
+                cursor.includes(&base) || end.includes(&base)
+            }));
+            if next.len() == reachable.len() {
+                return next;
             }
-            let clip =
-                |id: MessageId| MessageId { sequence: id.sequence.min(base.get(id.sender)), ..id };
-            let start: Cursor = floor.entries().map(clip).collect();
-            Some((generation, start.clone(), std::mem::replace(&mut floor, start)))
-        })
+            reachable = next;
+        }
     }
+}
+
+/// Covers what any of `generations` ends with.
+pub(super) fn merge_ends(generations: &[&Generation]) -> Cursor {
+    let mut cursor = Cursor::default();
+    generations.iter().for_each(|it| cursor.merge(&it.end.to_floor_cursor()));
+    cursor
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rivenhall_protocol::Delivery;
 
+use super::layout::Generation;
 use super::{Archive, ArchiveOptions, Chunk};
 use crate::error::Result;
 use crate::reader::{Extract, StoreReader};
@@ -119,13 +120,13 @@ impl Archive {
         previous_number: Option<u64>,
     ) -> Result<Option<u64>> {
         let (layout, floor) = (self.get_layout()?, reader.get_floor_cursor());
-        let Some(last) = layout.generations.last() else { return Ok(None) };
         if let Some(number) = previous_number.filter(|&it| layout.find_generation(it).is_some())
             && self.check_chunk(reader, number)?.is_none()
         {
             return Ok(previous_number);
         }
-        for (generation, start, _) in layout.list_spans(last.end.to_cursor()) {
+        let is_served = |it: &&Generation| layout.is_chunk_served(it.last_number);
+        for generation in layout.generations.iter().rev().filter(is_served) {
             let mut end = generation.end.to_cursor();
             for number in (generation.first_number..=generation.last_number).rev() {
                 if floor.includes(&end) {
@@ -136,7 +137,7 @@ impl Archive {
                 };
                 end = chunk.header.start.to_cursor();
             }
-            if floor.includes(&start) {
+            if floor.includes(&generation.base.to_floor_cursor()) {
                 break;
             }
         }

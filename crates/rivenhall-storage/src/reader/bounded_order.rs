@@ -4,7 +4,7 @@
 //! Showing the earlier copy would move the subscriber's cursor past messages that it has not seen.
 //! So the covered copy and what it depends on are shown ahead of the local order.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rivenhall_protocol::{
@@ -14,7 +14,6 @@ use rivenhall_protocol::{
 use super::copy_horizon::CopyHorizons;
 use super::subscription::{count_covered, get_last_id, list_links, to_range};
 use super::{StoreReader, StoredBatch, StoredDelivery, Subscription};
-use crate::archive::Replay;
 use crate::error::{Result, StorageError};
 
 /// The duplicates that the end covers while it does not cover their originals.
@@ -45,8 +44,24 @@ pub(super) enum SearchStep {
     LoadCopies,
 }
 
-/// The highest required number, by the first node of a firm and a producer.
-type RequiredNumbers = BTreeMap<(NodeId, ProducerKey), u64>;
+/// The first node of a firm, and one of its producers.
+type FirmProducer = (NodeId, ProducerKey);
+
+/// What the messages to show of one batch require, their predecessors included.
+#[derive(Default)]
+struct RequiredNumbers {
+    /// Every lower number is required too: a cursor may cover a message without its predecessors.
+    highest: BTreeMap<FirmProducer, u64>,
+    /// The numbers that the batch shows before any message that requires them.
+    provided: BTreeSet<(FirmProducer, u64)>,
+}
+
+impl RequiredNumbers {
+    fn contains(&self, producer: FirmProducer, number: u64) -> bool {
+        self.highest.get(&producer).is_some_and(|&highest| number <= highest)
+            && !self.provided.contains(&(producer, number))
+    }
+}
 
 impl Subscription {
     /// For the next delivery of the local order, which is of `chain`. Reads nothing from the disk.
@@ -131,18 +146,13 @@ impl Subscription {
         mut visit: impl FnMut(&Delivery),
     ) -> Result<()> {
         let reader = &self.reader;
-        self.derived_links.iter().for_each(&mut visit);
+        self.foreign_links.iter().for_each(&mut visit);
         // The log is first: the links that it deletes meanwhile are then read from the archive.
         reader.visit_links(position, &mut visit)?;
         if self.may_read_archive() {
-            reader.get_archive()?.visit_links_from(self.get_min_chunk_number(), position, visit)?;
+            reader.get_archive()?.visit_all_links(position, visit)?;
         }
         Ok(())
-    }
-
-    /// The subscription needs no generation that ends before this chunk.
-    fn get_min_chunk_number(&self) -> u64 {
-        self.get_replay().map_or(0, Replay::get_last_number)
     }
 
     /// Whether the lookup of an unread message may return an archived delivery.
@@ -180,7 +190,7 @@ impl Subscription {
     /// The first message after the cursor, on each chain that has not reached the end.
     fn list_next_ids(&self) -> impl Iterator<Item = MessageId> {
         (self.get_end().entries().filter(|&id| !self.cursor.covers(id)))
-            .map(|id| MessageId { sequence: Sequence(self.cursor.get(id.sender).0 + 1), ..id })
+            .map(|id| self.get_next_id(id.sender))
     }
 
     /// Whether `batch`, the next of its chain, depends on a message that is still to be shown.
@@ -244,13 +254,16 @@ impl Subscription {
         let (committee, header) = (&self.reader.store.committee, batch.header());
         let get_firm = |chain| committee.get_firm_of(chain)[0];
         let required = self.list_required_numbers(batch, visible);
-        let is_required_firm = |chain| required.keys().any(|&(firm, _)| firm == get_firm(chain));
+        let is_required_firm =
+            |chain| required.highest.keys().any(|&(firm, _)| firm == get_firm(chain));
         let has_required = |other: &StoredBatch, visible: &[Range<usize>]| {
             let firm = get_firm(other.header().sender);
             other.messages().enumerate().any(|(index, message)| {
                 contains_index(visible, index)
-                    && (required.get(&(firm, ProducerKey::new(message.producer))))
-                        .is_some_and(|&number| message.producer_sequence <= number)
+                    && required.contains(
+                        (firm, ProducerKey::new(message.producer)),
+                        message.producer_sequence,
+                    )
             })
         };
         let delivered = self.reader.get_delivered_cursor();
@@ -284,16 +297,16 @@ impl Subscription {
         Ok(false)
     }
 
-    /// What the `visible` messages require, predecessors included, and `batch` does not provide.
-    pub(super) fn list_required_numbers(
+    fn list_required_numbers(
         &self,
         batch: &StoredBatch,
         visible: &[Range<usize>],
     ) -> RequiredNumbers {
         let committee = &self.reader.store.committee;
         let own_firm = committee.get_firm_of(batch.header().sender)[0];
-        let (mut required, mut reached) = (RequiredNumbers::new(), RequiredNumbers::new());
-        for (index, message) in batch.messages().enumerate() {
+        let mut required = RequiredNumbers::default();
+        let messages = batch.messages().enumerate();
+        for (_, message) in messages.filter(|&(index, _)| contains_index(visible, index)) {
             let own_key = (own_firm, ProducerKey::new(message.producer));
             let requirements = message.requires.iter().map(|it| {
                 (
@@ -301,13 +314,14 @@ impl Subscription {
                     it.producer_sequence,
                 )
             });
-            for (key, number) in requirements.chain([(own_key, message.producer_sequence - 1)]) {
-                if contains_index(visible, index) && number > *reached.get(&key).unwrap_or(&0) {
-                    let highest = required.entry(key).or_default();
-                    *highest = number.max(*highest);
-                }
+            let predecessor = (own_key, message.producer_sequence - 1);
+            for (key, number) in requirements.chain([predecessor]).filter(|it| it.1 > 0) {
+                let highest = required.highest.entry(key).or_default();
+                *highest = number.max(*highest);
             }
-            reached.insert(own_key, message.producer_sequence);
+            if !required.contains(own_key, message.producer_sequence) {
+                required.provided.insert((own_key, message.producer_sequence));
+            }
         }
         required
     }
@@ -361,8 +375,7 @@ impl Subscription {
         let delivery = reader.locate_delivery(chain, |it| it.sequence >= Sequence(sequence))?;
         let mut delivery = delivery.ok_or(StorageError::Deleted)?;
         if self.may_read_archive() {
-            let (min_number, id) = (self.get_min_chunk_number(), BatchId::from(&*delivery));
-            delivery.add_links(reader.get_archive()?.load_links(min_number, id)?);
+            delivery.add_links(reader.get_archive()?.load_links(BatchId::from(&*delivery))?);
         }
         Ok(delivery)
     }

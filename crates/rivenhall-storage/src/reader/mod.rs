@@ -7,11 +7,11 @@ mod delivered_batch;
 mod delivery;
 mod extract;
 mod open_segments;
+mod order_check;
 mod outgoing;
 mod queries;
 mod ranges;
 mod receipts;
-mod replay_order;
 mod subscription;
 
 use std::sync::Arc;
@@ -91,7 +91,7 @@ impl StoreReader {
     }
 
     /// B9: whether clients may learn of `delivery`.
-    fn is_confirmed(&self, delivery: &Delivery) -> bool {
+    pub(crate) fn is_confirmed(&self, delivery: &Delivery) -> bool {
         self.store.catalog.read().confirmed.covers(subscription::get_last_id(delivery))
     }
 

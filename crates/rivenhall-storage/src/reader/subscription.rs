@@ -8,11 +8,12 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use rivenhall_protocol::{Cursor, Delivery, DuplicateRun, LogIndex, MessageId, NodeId, Sequence};
+use rivenhall_protocol::{
+    Cursor, Delivery, DuplicateRun, LogIndex, MessageId, NodeId, Position, Sequence,
+};
 
 use super::bounded_order::{LateCopies, Precondition, SearchStep};
 use super::copy_horizon::CopyHorizons;
-use super::replay_order::GenerationPrefix;
 use super::{DeliveredBatch, Medium, StoreReader, StoredBatch};
 use crate::archive::{Chunk, Replay};
 use crate::error::{Result, StorageError, ignore_deleted};
@@ -34,8 +35,8 @@ pub struct Subscription {
     /// The entry of the end at which a read last stopped.
     awaited_id: Option<MessageId>,
     source: Source,
-    /// Set when the read of a chunk stops because the limit of the replay must be extended.
-    required_prefix: Option<GenerationPrefix>,
+    /// `cursor` covers every batch within this position, so the order check needs no lookup there.
+    pub(super) passed_heights: Position,
     /// The chunk of a replay has no delivery to show before this index.
     next_index: LogIndex,
     /// By chain, the ascending and disjoint sequence ranges of the messages of which the cursor
@@ -45,7 +46,7 @@ pub struct Subscription {
     /// a copy of any message of the firm.
     unlinked_chains: BTreeSet<NodeId>,
     /// Links that the generation of the replay may lack. Loaded once per source.
-    pub(super) derived_links: Vec<Delivery>,
+    pub(super) foreign_links: Vec<Delivery>,
 }
 
 enum Source {
@@ -62,7 +63,7 @@ impl<F: FnMut(DeliveredBatch) -> ControlFlow<Sequence>> BatchVisitor for F {}
 
 /// Where a read may get its batches.
 #[derive(Clone, Copy)]
-enum Tier<'a> {
+pub(super) enum Tier<'a> {
     Cache,
     Log,
     Archive(&'a Arc<Chunk>),
@@ -109,7 +110,7 @@ impl StoreReader {
             .collect();
         let mut subscription =
             Subscription { unlinked_chains, ..self.create_subscription(cursor, None) };
-        Ok(ignore_deleted(subscription.open_source(None))?.map(|()| subscription))
+        Ok(ignore_deleted(subscription.open_source())?.map(|()| subscription))
     }
 
     fn create_subscription(&self, cursor: Cursor, until: Option<&Cursor>) -> Subscription {
@@ -122,10 +123,10 @@ impl StoreReader {
             reorder_limit: Cursor::default(),
             awaited_id: None,
             source: Source::Unknown,
-            required_prefix: None,
+            passed_heights: Position::default(),
             next_index: LogIndex(0),
             seen_originals: BTreeMap::new(),
-            derived_links: Vec::new(),
+            foreign_links: Vec::new(),
             unlinked_chains: BTreeSet::new(),
         }
     }
@@ -193,23 +194,23 @@ impl StoreReader {
         Ok(*cursor < end)
     }
 
-    /// The deliveries of newer sources that link a message of `replay` to one beyond its limit, which
-    /// its generation may lack.
-    fn load_crossing_links(&self, replay: &Replay) -> Result<Vec<Delivery>> {
-        let (limit, mut deliveries) = (&replay.limit, Vec::new());
+    /// D3: the links that the generation of `replay` may lack, because it has at most one of the copies.
+    fn load_foreign_links(&self, cursor: &Cursor, replay: &Replay) -> Result<Vec<Delivery>> {
+        let archive = self.get_archive()?;
+        let mut deliveries = archive.derive_links(self, cursor)?;
         let mut add_delivery = |delivery: &Delivery| {
-            let is_crossing = |run: &DuplicateRun| {
-                let first = MessageId { sender: delivery.chain, sequence: run.first_sequence };
-                count_covered(limit, first, run.count)
-                    > count_covered(limit, run.original, run.count)
+            let is_foreign = |(chain, run): (NodeId, DuplicateRun)| {
+                let first = MessageId { sender: chain, sequence: run.first_sequence };
+                count_covered(&replay.end, first, run.count) < run.count
             };
-            if delivery.duplicates.iter().any(is_crossing) {
+            if list_links(delivery).any(is_foreign) {
                 deliveries.push(delivery.clone());
             }
         };
-        self.visit_links(limit, &mut add_delivery)?;
-        let next_number = replay.get_last_number() + 1;
-        self.get_archive()?.visit_links_from(next_number, limit, add_delivery)?;
+        for position in [cursor, &replay.end] {
+            self.visit_links(position, &mut add_delivery)?;
+            archive.visit_all_links(position, &mut add_delivery)?;
+        }
         Ok(deliveries)
     }
 
@@ -326,12 +327,12 @@ impl Subscription {
         if !self.reader.get_delivered_cursor().includes(&self.cursor) {
             return Ok(false);
         }
-        self.open_source(None).map(|()| true)
+        self.open_source().map(|()| true)
     }
 
-    fn open_source(&mut self, required_prefix: Option<GenerationPrefix>) -> Result<()> {
+    fn open_source(&mut self) -> Result<()> {
         let Self { reader, cursor, .. } = &*self;
-        let (mut originals, mut derived_links) = (BTreeMap::new(), Vec::new());
+        let (mut originals, mut foreign_links) = (BTreeMap::new(), Vec::new());
         let mut add_links = |delivery: &Delivery| self.add_seen_originals(delivery, &mut originals);
         // The log is first: the links that it deletes meanwhile are then read from the archive.
         reader.visit_links(cursor, &mut add_links)?;
@@ -339,22 +340,18 @@ impl Subscription {
             Some(()) => Source::Log,
             None => {
                 let (archive, floor) = (reader.get_archive()?, reader.get_floor_cursor());
-                let mut replay = archive.plan_replay(cursor, floor, &mut add_links)?;
-                if let Some(GenerationPrefix { chunk_number, end }) = required_prefix {
-                    replay = archive.extend_replay(replay, cursor, chunk_number, &end)?;
+                let replay = archive.plan_replay(cursor, floor, &mut add_links)?;
+                if self.end.is_some() || !replay.end.includes(cursor) {
+                    foreign_links = reader.load_foreign_links(cursor, &replay)?;
                 }
-                if self.end.is_some() || !replay.includes_cursor {
-                    derived_links = archive.derive_links(reader, cursor)?;
-                    derived_links.extend(reader.load_crossing_links(&replay)?);
-                }
-                derived_links.iter().for_each(add_links);
+                foreign_links.iter().for_each(add_links);
                 Source::Archive(replay)
             }
         };
         self.next_index = LogIndex(0);
         originals.values_mut().for_each(merge_ranges);
         (self.seen_originals, self.late_copies) = (originals, None);
-        self.derived_links = derived_links;
+        self.foreign_links = foreign_links;
         Ok(())
     }
 
@@ -399,13 +396,12 @@ impl Subscription {
                         return Ok(());
                     }
                 }
-                Source::Archive(replay) if self.cursor.includes(&replay.limit) => {
+                Source::Archive(replay) if replay.is_finished(&self.cursor) => {
                     self.source = Source::Unknown
                 }
                 Source::Archive(replay) => {
                     if !self.read_chunk(replay.clone(), visit)? {
-                        let Some(prefix) = self.required_prefix.take() else { return Ok(()) };
-                        self.open_source(Some(prefix))?;
+                        return Ok(());
                     }
                 }
                 Source::Log => match self.read_log(Tier::Log, visit) {
@@ -422,11 +418,17 @@ impl Subscription {
         }
     }
 
+    pub(super) fn get_log_reader(&self, tier: Tier) -> StoreReader {
+        match tier {
+            Tier::Cache => StoreReader { slowest_medium: Medium::Memory, ..self.reader.clone() },
+            _ => self.reader.clone(),
+        }
+    }
+
     /// A read from the cache ends after one query's deliveries.
     fn read_log(&mut self, tier: Tier, visit: &mut impl BatchVisitor) -> Result<()> {
         let is_cached = matches!(tier, Tier::Cache);
-        let slowest_medium = if is_cached { Medium::Memory } else { self.reader.slowest_medium };
-        let reader = StoreReader { slowest_medium, ..self.reader.clone() };
+        let reader = self.get_log_reader(tier);
         let limit = reader.get_read_limit(&self.cursor);
         let last_index = reader.store.catalog.read().progress.last_index;
         let mut start = reader.find_first_unread(&self.cursor, &limit)?;
@@ -450,13 +452,16 @@ impl Subscription {
             self.source = Source::Unknown;
             return Ok(true);
         };
-        let entries = chunk.index.list_deliveries(self.next_index).iter();
-        let entries = entries.filter(|entry| replay.limit.covers(get_last_id(&entry.delivery)));
-        let is_complete = self.read_deliveries(entries, Tier::Archive(&chunk), visit)?;
-        if is_complete {
-            (self.source, self.next_index) = (Source::Archive(replay), LogIndex(0));
+        for entry in chunk.index.list_deliveries(self.next_index) {
+            if replay.is_finished(&self.cursor) {
+                break;
+            }
+            if !self.read_deliveries([entry].into_iter(), Tier::Archive(&chunk), visit)? {
+                return Ok(false);
+            }
         }
-        Ok(is_complete)
+        (self.source, self.next_index) = (Source::Archive(replay), LogIndex(0));
+        Ok(true)
     }
 
     /// Returns false if the read ends within `entries`.
@@ -526,19 +531,10 @@ impl Subscription {
                 reader.get_archive()?.load_ordered_batch(reader, chunk, index, delivery)?
             }
         };
-        if let Tier::Archive(chunk) = tier
-            && let Some(prefix) = self.find_required_prefix(chunk, index, delivery, &batch)?
-        {
-            // A lost disk may have delivered more than the log has so far.
-            if !reader.get_delivered_cursor().includes(&prefix.end) {
-                return Ok(false);
-            }
-            self.required_prefix = Some(prefix);
-            return Ok(false);
-        }
         if needs_check && self.is_blocked(delivery, &batch, false)? {
             return self.show_unblocked(index, visit);
         }
+        self.check_order((index, delivery), batch.header(), tier)?;
         Ok(self.show_batch(index, delivery.clone(), batch, visit))
     }
 
@@ -571,7 +567,7 @@ impl Subscription {
         };
         let continues = self.show_batch(index, Delivery::clone(&delivery).into(), batch, visit);
         let mut originals = std::mem::take(&mut self.seen_originals);
-        for delivery in self.derived_links.iter().chain([&*delivery]) {
+        for delivery in self.foreign_links.iter().chain([&*delivery]) {
             self.add_seen_originals(delivery, &mut originals);
         }
         originals.values_mut().for_each(merge_ranges);
@@ -579,14 +575,8 @@ impl Subscription {
         Ok(continues)
     }
 
-    pub(super) fn get_replay(&self) -> Option<&Replay> {
-        match &self.source {
-            Source::Archive(replay) => Some(replay),
-            _ => None,
-        }
-    }
-
-    /// Returns false if `visit` ends the read.
+    /// Returns false if `visit` ends the read. Messages beyond the end are passed only in the order of
+    /// the source, in which the link to an unshown copy is on that copy (see `load_late_copies`).
     fn show_batch(
         &mut self,
         index: LogIndex,
@@ -596,15 +586,27 @@ impl Subscription {
     ) -> bool {
         let (last_id, last_sequence) = (get_last_id(&delivery), self.get_last_sequence(&delivery));
         let visible = self.compute_visible(&delivery);
+        let height = delivery.height;
         let flow = visit(DeliveredBatch { index, delivery, batch, visible, last_sequence });
-        let sequence = flow.break_value().filter(|&sequence| sequence < last_sequence);
-        self.cursor.advance(sequence.map_or(last_id, |sequence| MessageId { sequence, ..last_id }));
+        let sequence = flow.break_value().map_or(last_sequence, |it| it.min(last_sequence));
+        self.cursor.advance(MessageId { sequence, ..last_id });
+        if sequence == last_id.sequence {
+            self.passed_heights.raise_entry(last_id.sender, height);
+        }
         flow.is_continue()
     }
 
     /// The last sequence of `delivery` that is not beyond the end.
     fn get_last_sequence(&self, delivery: &Delivery) -> Sequence {
         self.clip_to_end(get_last_id(delivery))
+    }
+
+    pub(super) fn get_next_id(&self, sender: NodeId) -> MessageId {
+        MessageId { sender, sequence: Sequence(self.cursor.get(sender).0 + 1) }
+    }
+
+    pub(super) fn is_beyond_end(&self, id: MessageId) -> bool {
+        self.end.as_ref().is_some_and(|end| !end.covers(id))
     }
 
     fn clip_to_end(&self, MessageId { sender, sequence }: MessageId) -> Sequence {
@@ -631,8 +633,7 @@ impl Subscription {
         let seen = seen[seen.partition_point(|range| range.end <= sequences.start)..]
             .iter()
             .take_while(|range| range.start < sequences.end);
-        // An original is uncovered only if it is beyond the end, or beyond the limit of a replay. The
-        // next source then has it as the duplicate.
+        // An original is not shown yet if it is beyond the end, or if this batch is ahead of the local order.
         let duplicates = delivery
             .duplicates
             .iter()

@@ -234,7 +234,7 @@ fn instruction_is_shown_once_if_the_archive_and_the_log_order_its_copies_differe
     cluster.run_idle_steps();
     let list_ids = |node: &Node| list_delivered_ids(node.groups.iter().flatten());
     let peer = cluster.nodes.iter().find(|it| list_ids(it)[0] != list_ids(&cluster.nodes[0])[0]);
-    let (mut records, expected) = (peer.unwrap().groups.concat(), list_ids(peer.unwrap())[0]);
+    let (mut records, first_id) = (peer.unwrap().groups.concat(), list_ids(peer.unwrap())[0]);
 
     // The new log has the peer's order, and its first segment ends with the first delivery.
     let position = records.iter().position(|(_, record)| matches!(record, Record::Delivery(_)));
@@ -244,7 +244,7 @@ fn instruction_is_shown_once_if_the_archive_and_the_log_order_its_copies_differe
     let options = StoreOptions { segment_bytes, ..OPTIONS };
     let (_, mut writer, reader) = open_node(&format_node(NODE), NODE, options).unwrap();
     let mut heights = Position::zeroed(4);
-    heights[expected.sender] = Height(1);
+    heights[first_id.sender] = Height(1);
     let request = MaintenanceRequest {
         last_index: later_records[0].0,
         released: heights.clone(),
@@ -253,12 +253,12 @@ fn instruction_is_shown_once_if_the_archive_and_the_log_order_its_copies_differe
     };
     writer.commit(records).and_then(|()| writer.commit(later_records)).unwrap();
     Maintainer::new(&reader).unwrap().run_step(&request, 1).unwrap();
-    assert_eq!(reader.get_floor_cursor(), Cursor::from_iter([expected]));
+    assert_eq!(reader.get_floor_cursor(), Cursor::from_iter([first_id]));
 
     let _archiver =
         Archiver::new(&reader, Arc::new(archive), create_archive_context(NODE), Default::default())
             .unwrap();
-    assert_eq!(read_from_cursor(&reader, Cursor::default()), [expected]);
+    assert_eq!(read_from_cursor(&reader, Cursor::default()), list_ids(&cluster.nodes[0])[..1]);
 }
 
 #[test]

@@ -4,25 +4,31 @@
 mod generations;
 
 use std::collections::BTreeSet;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use rivenhall_protocol::{Cursor, MaintenanceRequest, NodeId, Position, Record};
+use rivenhall_protocol::{Cursor, MaintenanceRequest, NodeId};
 use rivenhall_storage::{
     ArchiveOptions, Archiver, DeliveredBatch, Maintainer, MemoryArchive, MemoryFileSystem,
     StorageError, StoreOptions, StoreReader, StoreWriter, Subscription, format_store, open_store,
 };
 
+use crate::archive::OPTIONS;
 use crate::fixture::{Group, SMALL_OPTIONS, create_id, read_from_cursor, read_visible_ids};
 use crate::random_history::{COMMITTEE, Instruction, RandomHistory, SentBatch, compute_position};
 
-const SEED_COUNT: u64 = 200;
+/// `HISTORY_SEEDS=FIRST..END` selects others, for a longer run.
+fn list_seeds() -> Range<u64> {
+    let seeds = std::env::var("HISTORY_SEEDS").unwrap_or("0..200".to_owned());
+    let (first, end) = seeds.split_once("..").expect("HISTORY_SEEDS is FIRST..END");
+    first.parse().unwrap()..end.parse().unwrap()
+}
 
-fn create_store(node: NodeId, options: StoreOptions) -> (StoreWriter, StoreReader) {
+pub(crate) fn create_store(node: NodeId, options: StoreOptions) -> (StoreWriter, StoreReader) {
     let file_system = Arc::new(MemoryFileSystem::new());
     format_store(file_system.clone(), &COMMITTEE, node, [0; 32]).unwrap();
     let (_, writer, reader) = open_store(file_system, COMMITTEE.clone(), node, options).unwrap();
@@ -34,7 +40,7 @@ fn create_store(node: NodeId, options: StoreOptions) -> (StoreWriter, StoreReade
 fn store_history(history: &RandomHistory, node: NodeId) -> StoreReader {
     let options = match node.0 {
         0 => StoreOptions::default(),
-        _ => StoreOptions { replay_retention: Duration::ZERO, ..SMALL_OPTIONS },
+        _ => OPTIONS,
     };
     let ((mut writer, reader), groups) = (create_store(node, options), history.create_groups(node));
     groups.iter().for_each(|group| writer.commit(group.clone()).unwrap());
@@ -52,23 +58,23 @@ fn store_history(history: &RandomHistory, node: NodeId) -> StoreReader {
     for seconds in 0..20 {
         archiver.run_step(Duration::from_secs(seconds)).unwrap();
     }
-    let mut stable = Position::zeroed(COMMITTEE.size());
-    for (_, record) in groups.iter().take(4 * node.index()).flatten() {
-        if let Record::Delivery(delivery) = record {
-            stable[delivery.chain] = delivery.height;
-        }
-    }
+    delete_log_prefix(&reader, &groups, 4 * node.index());
+    assert_ne!(reader.get_floor_cursor(), Cursor::default());
+    reader
+}
+
+/// Deletes the segments within the first `group_count` groups of `log`.
+fn delete_log_prefix(reader: &StoreReader, log: &[Group], group_count: usize) {
+    let stable = compute_position(&log[..group_count]);
     let request = MaintenanceRequest {
-        last_index: groups.concat().last().unwrap().0,
+        last_index: log.concat().last().unwrap().0,
         released: stable.clone(),
         archived: Some(stable.clone()),
         stable,
         ..MaintenanceRequest::default()
     };
-    let mut maintainer = Maintainer::new(&reader).unwrap();
+    let mut maintainer = Maintainer::new(reader).unwrap();
     (0..20).for_each(|_| drop(maintainer.run_step(&request, 1).unwrap()));
-    assert_ne!(reader.get_floor_cursor(), Cursor::default());
-    reader
 }
 
 /// A subscriber's cursor. It may omit the latest hidden copies, as those of release 7fc9b6a do.
@@ -212,7 +218,7 @@ impl<'a> CheckedRead<'a> {
 }
 
 fn check_histories(check: impl Fn(&RandomHistory, &mut StdRng)) {
-    check_seeds(0..SEED_COUNT, check);
+    check_seeds(list_seeds(), check);
 }
 
 fn check_seeds(seeds: impl Iterator<Item = u64>, check: impl Fn(&RandomHistory, &mut StdRng)) {
@@ -238,7 +244,8 @@ fn d3_read_between_subscriber_cursors_shows_each_instruction_once_in_causal_orde
 
 #[test]
 fn d3_read_between_arbitrary_cursors_fails_only_if_no_causal_order_exists() {
-    check_histories(|history, random| {
+    // With seed 1492, the start covers number 2 of a producer, and only the end covers number 1.
+    check_seeds(list_seeds().chain([1492]), |history, random| {
         let readers = Vec::from_iter(COMMITTEE.node_ids().map(|it| store_history(history, it)));
         for _ in 0..40 {
             let [start, end] = [(); 2].map(|()| choose_arbitrary_cursor(history, random));

@@ -1,10 +1,13 @@
 //! B9: a store shows only the deliveries that a later record confirms.
 
-use rivenhall_protocol::{Comparison, Cursor, Record};
-use rivenhall_storage::StoreReader;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rivenhall_protocol::{Comparison, Cursor, MaintenanceRequest, Record};
+use rivenhall_storage::{ArchiveOptions, Archiver, Maintainer, MemoryArchive, StoreReader};
 
 use crate::fixture::{
-    HISTORY, HistoryStore, NODE, SMALL_OPTIONS, format_node, list_confirmed_ids,
+    HISTORY, HistoryStore, NODE, SMALL_OPTIONS, create_id, format_node, list_confirmed_ids,
     list_delivered_ids, read_from_cursor,
 };
 
@@ -46,4 +49,39 @@ fn b9_no_read_shows_an_unconfirmed_delivery_also_after_a_restart() {
     }
     assert!(hidden_count > 0);
     assert_eq!(assert_confirmed_prefix(&store, &store.reader), 0, "HISTORY ends unconfirmed");
+}
+
+/// After a disk loss, a replay would wait at an unconfirmed batch that no other node may have.
+#[test]
+fn g3_archive_holds_only_confirmed_deliveries() {
+    let mut store = HistoryStore::open(format_node(NODE), SMALL_OPTIONS).unwrap();
+    let options = ArchiveOptions { flush_interval: Duration::ZERO, ..ArchiveOptions::default() };
+    let archive = Arc::new(MemoryArchive::default());
+    let mut archiver = Archiver::new(&store.reader, archive, Default::default(), options).unwrap();
+    let mut maintainer = Maintainer::new(&store.reader).unwrap();
+    let mut hidden_count = 0;
+    for group_index in 0..HISTORY.len() {
+        store.commit_groups(1).unwrap();
+        // Later groups give a chunk both kinds of deliveries.
+        if group_index > HISTORY.len() / 2 && group_index % 5 != 0 {
+            continue;
+        }
+        assert!(
+            (0..100).any(|_| !archiver.run_step(Duration::ZERO).unwrap()),
+            "an upload stays due"
+        );
+        let report = maintainer.run_step(&MaintenanceRequest::default(), 1).unwrap();
+        let archived = report.archive.unwrap().heights;
+        let confirmed = store.reader.get_delivered_cursor();
+        for (_, record) in store.list_records() {
+            if let Record::Delivery(delivery) = record
+                && delivery.message_count > 0
+                && !confirmed.covers(create_id(delivery.chain.0, delivery.first_sequence.0))
+            {
+                assert!(archived[delivery.chain] < delivery.height, "{delivery:?}");
+                hidden_count += 1;
+            }
+        }
+    }
+    assert!(hidden_count > 0);
 }

@@ -17,6 +17,7 @@ mod file_damage;
 mod fixture;
 mod lookups;
 mod memory_file_system;
+mod order_check;
 mod overlapping_syncs;
 mod power_loss;
 mod random_history;

@@ -35,6 +35,10 @@ pub(crate) struct Instruction {
 }
 
 impl Instruction {
+    pub(crate) fn get_previous(self) -> Self {
+        Self { number: self.number - 1, ..self }
+    }
+
     /// Whether it is `other`, or an earlier message of the same producer.
     pub(crate) fn is_up_to(self, other: Self) -> bool {
         (self.firm, self.producer) == (other.firm, other.producer) && self.number <= other.number
@@ -91,9 +95,16 @@ impl RandomHistory {
 
     /// Its predecessor and its `requires`.
     pub(crate) fn list_requirements(&self, instruction: Instruction) -> Vec<Instruction> {
-        let predecessor = Instruction { number: instruction.number - 1, ..instruction };
-        let requirements = self.requirements[&instruction].into_iter().chain([predecessor]);
+        let requirements =
+            self.requirements[&instruction].into_iter().chain([instruction.get_previous()]);
         requirements.filter(|it| it.number > 0).collect()
+    }
+
+    /// A history in which `node` violates B5, if one of the two deliveries depends on the other.
+    pub(crate) fn swap_deliveries(&self, node: NodeId, first: usize, second: usize) -> Self {
+        let mut history = self.clone();
+        history.orders[node.index()].swap(first, second);
+        history
     }
 
     /// The log of `node`, with one group per delivery.

@@ -297,7 +297,9 @@ fn g3_concurrent_generations_serve_each_instruction_once() {
 
     let reader = &cluster.nodes[SIBLING.index()].reader;
     assert!(reader.get_floor_cursor().covers(create_id(0, 50)));
-    let expected = Vec::from_iter((1..=70).map(|sequence| create_id(0, sequence)));
+    // The newer generation is read first.
+    let copies = (1..=2).map(|sequence| create_id(SIBLING.0, sequence));
+    let expected = Vec::from_iter(copies.chain((3..=70).map(|sequence| create_id(0, sequence))));
     assert_eq!(read_from_cursor(reader, Cursor::default()), expected);
 }
 

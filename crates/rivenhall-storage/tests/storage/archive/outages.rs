@@ -150,8 +150,9 @@ impl Cluster {
     }
 
     pub(super) fn run_until_archived(&mut self) {
-        let position = self.nodes[0].replica.durable_state().get_position();
         self.run_until(|it| {
+            // An empty batch (D4) may still be delivered.
+            let position = it.nodes[0].replica.durable_state().get_position();
             let status = it.get_archive_status(0);
             status.error.is_none() && status.heights == position
         });

@@ -12,16 +12,16 @@ use rivenhall_storage::{
 };
 
 use super::{
-    CheckedRead, SEED_COUNT, check_histories, check_seeds, choose_arbitrary_cursor,
-    choose_subscriber_cursor, create_store,
+    CheckedRead, check_histories, check_seeds, choose_arbitrary_cursor, choose_subscriber_cursor,
+    create_store, delete_log_prefix, list_seeds,
 };
-use crate::archive::list_keys;
-use crate::fixture::{Group, NODE, SMALL_OPTIONS};
+use crate::archive::{OPTIONS, list_keys};
+use crate::fixture::{Group, NODE};
 use crate::random_history::{RandomHistory, compute_position};
 
 /// Commits `log` on a new disk and uploads it to `archive`.
 fn archive_log(archive: &MemoryArchive, log: &[Group]) -> StoreReader {
-    let (mut writer, reader) = create_store(NODE, SMALL_OPTIONS);
+    let (mut writer, reader) = create_store(NODE, OPTIONS);
     log.iter().for_each(|group| writer.commit(group.clone()).unwrap());
     let options = ArchiveOptions {
         chunk_bytes: 4 << 10,
@@ -34,12 +34,23 @@ fn archive_log(archive: &MemoryArchive, log: &[Group]) -> StoreReader {
     reader
 }
 
+/// Selects how often a disk has deliveries before its skip, and whether the last one deletes some.
+#[derive(Clone, Copy)]
+struct DiskPlan {
+    prefix_limit: usize,
+    is_deleting: bool,
+}
+
+const SKIPPING: DiskPlan = DiskPlan { prefix_limit: 1, is_deleting: false };
+const DELIVERING: DiskPlan = DiskPlan { prefix_limit: 8, is_deleting: false };
+const DELETING: DiskPlan = DiskPlan { prefix_limit: 8, is_deleting: true };
+
 /// The last of several disks, each with the order of a random node. A log skips to a position that the
 /// earlier disks have archived, after fewer than `prefix_limit` deliveries.
 fn store_generations(
     history: &RandomHistory,
     archive: &MemoryArchive,
-    prefix_limit: usize,
+    DiskPlan { prefix_limit, is_deleting }: DiskPlan,
     random: &mut StdRng,
 ) -> StoreReader {
     let (mut snapshot, mut lost_disk_count) = (compute_position(&[]), random.random_range(1..=3));
@@ -52,7 +63,11 @@ fn store_generations(
         let min_count = log.len().max(1);
         log.extend(history.create_later_groups(node, &log));
         if lost_disk_count == 0 {
-            return archive_log(archive, &log);
+            let reader = archive_log(archive, &log);
+            if is_deleting {
+                delete_log_prefix(&reader, &log, random.random_range(0..=log.len()));
+            }
+            return reader;
         }
         lost_disk_count -= 1;
         log.truncate(random.random_range(min_count..=log.len()));
@@ -66,9 +81,9 @@ fn store_generations(
     }
 }
 
-fn check_bounded_reads(prefix_limit: usize, seeds: impl Iterator<Item = u64>) {
+fn check_bounded_reads(plan: DiskPlan, seeds: impl Iterator<Item = u64>) {
     check_seeds(seeds, |history, random| {
-        let readers = [store_generations(history, &MemoryArchive::default(), prefix_limit, random)];
+        let readers = [store_generations(history, &MemoryArchive::default(), plan, random)];
         for index in 0..40 {
             let choose_cursor = [choose_subscriber_cursor, choose_arbitrary_cursor][index % 2];
             let [start, end] = [(); 2].map(|()| choose_cursor(history, random));
@@ -107,18 +122,23 @@ fn check_unbounded_read(
 #[test]
 fn d3_bounded_read_is_correct_if_generations_order_copies_differently() {
     // Without the links of all sources, each of the further seeds shows a message twice.
-    check_bounded_reads(1, (0..SEED_COUNT).chain([1009, 1482, 2073, 2257]));
+    check_bounded_reads(SKIPPING, list_seeds().chain([1009, 1482, 2073, 2257]));
 }
 
 #[test]
 fn d3_bounded_read_is_correct_if_only_a_skip_links_two_copies() {
-    check_bounded_reads(8, (0..SEED_COUNT).chain([279, 430, 437]));
+    check_bounded_reads(DELIVERING, list_seeds().chain([279, 430, 437]));
+}
+
+#[test]
+fn d3_bounded_read_is_correct_if_the_last_disk_has_deleted_a_prefix() {
+    check_bounded_reads(DELETING, list_seeds());
 }
 
 #[test]
 fn d3_unbounded_read_shows_each_instruction_once_across_generations() {
     // With seed 667, the only link is in a later chunk of a newer generation.
-    check_unbounded_reads((0..SEED_COUNT).chain([667]), false);
+    check_unbounded_reads(list_seeds().chain([667]), false);
 }
 
 /// With seed 73, only a comparison of archived batches links two copies.
@@ -137,9 +157,9 @@ fn d5_replay_shows_a_required_copy_before_a_liars_message() {
 /// With `removes_parts`, each read is repeated without each part of the archive.
 fn check_unbounded_reads(seeds: impl Iterator<Item = u64>, removes_parts: bool) {
     check_seeds(seeds, |history, random| {
-        for prefix_limit in [1, 8] {
+        for plan in [SKIPPING, DELIVERING, DELETING] {
             let archive = MemoryArchive::default();
-            let reader = store_generations(history, &archive, prefix_limit, random);
+            let reader = store_generations(history, &archive, plan, random);
             for choose_cursor in [choose_subscriber_cursor, choose_arbitrary_cursor].repeat(5) {
                 let start = choose_cursor(history, random);
                 check_unbounded_read(history, &reader, start.clone(), random).unwrap();
@@ -183,14 +203,14 @@ fn g3_replay_uses_an_older_generation_instead_of_lost_indexes() {
     });
 }
 
+/// Batch 2 of node 3 is shown ahead of the local order, and ends with a copy beyond the end.
 #[test]
-#[should_panic(expected = "1:2 is repeated or out of order")]
-fn bounded_replay_misorders_after_disk_losses() {
-    check_bounded_reads(8, [7768].into_iter());
+fn d3_bounded_read_keeps_the_links_of_a_batch_that_it_has_shown_ahead() {
+    check_bounded_reads(DELIVERING, [7768].into_iter());
 }
 
+/// The liar is of another firm than the node, and the floor omits the first copy of its previous number.
 #[test]
-#[should_panic(expected = "2:6 is repeated or out of order")]
-fn unbounded_replay_misorders_after_disk_losses() {
+fn d5_replay_shows_a_previous_number_of_another_firm_before_a_liars_message() {
     check_unbounded_reads([9030].into_iter(), false);
 }
