@@ -1,4 +1,4 @@
-"""A database that the ledger of 7fc9b6a wrote."""
+"""Databases that released ledgers wrote. That of 7fc9b6a needs a migration."""
 
 import re
 from concurrent.futures import ThreadPoolExecutor
@@ -24,12 +24,13 @@ def read_schema(firm: Firm) -> Rows:
     )
 
 
-def test_released_database_is_migrated_and_continues(firm: Firm) -> None:
+@pytest.mark.parametrize("release", ["7fc9b6a", "5fc7d67"])
+def test_released_database_is_migrated_and_continues(firm: Firm, release: str) -> None:
     expected_schema = read_schema(firm)
     switch_database(firm, "UTF8")
     outbox_query = "SELECT producer, subject, payload, requires FROM outbox ORDER BY message_id"
     with psycopg.connect(firm.server.conninfo, autocommit=True) as connection:
-        connection.execute(DUMP_PATH.read_bytes())
+        connection.execute(DUMP_PATH.with_name(f"{release}-ledger.sql").read_bytes())
         connection.execute("RESET search_path")
         tables, rows = read_shared_tables(connection), connection.execute(outbox_query).fetchall()
         # This test's committee takes the place of the one that the database was written with.
@@ -41,6 +42,9 @@ def test_released_database_is_migrated_and_continues(firm: Firm) -> None:
     assert read_schema(firm) == expected_schema
     with firm.connect_database() as connection:
         assert (read_shared_tables(connection), firm.query_rows(outbox_query)) == (tables, rows)
+    if release != "7fc9b6a":
+        repeated_key = firm.run_command("order", "fx", "firm-3", "7", "--request-id=order-4")
+        assert "firm-0/payments/4" in repeated_key
     firm.run_services(8, "order fx firm-2 20", "cancel firm-0/payments/1")
     assert firm.run_command("positions") == "firm-0 -27\nfirm-2 20\nfirm-3 7"
 
