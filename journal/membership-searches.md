@@ -53,6 +53,64 @@ ok transition/exhaustive/voter-disk-loss: 19583492 states, 108 s
 ok transition/exhaustive/joiner-disk-loss: 13221688 states, 88 s
 ok transition/random/four: 9500907 states, 40 s
 ok transition/random/four-seal: 9372889 states, 36 s
+ok transition/random/seven: 13152597 states, 126 s
+ok transition/random/seven-seal: 13024122 states, 76 s
+ok transition/random/seven-one-liar: 16738891 states, 132 s
+ok transition/random/seven-one-liar-seal: 16824537 states, 114 s
+ok transition/random/seven-ten-four: 13170308 states, 117 s
+ok transition/random/seven-ten-four-seal: 13146493 states, 90 s
+ok transition/mutation/VoteAfterFinalAck/replace: 784 states, 0 s
+    fork: Ack(0, "A1"), SignFinalAck(0), LearnEvidence(0), Ack(3, "B1"), SignFinalAck(2), Ack(1, "B1"), SignFinalAck(1), Enter(3), Ack(2, "A1"), Deliver(0, "A1"), Enter(1), Deliver(1, "B1")
+ok transition/mutation/ReportAfterFinalAck/voter-disk-loss: 64365 states, 0 s
+    no running node has a confirmed batch: Ack(1, "A1"), Ack(2, "B1"), LearnEvidence(1), LearnEvidence(2), SignFinalAck(2), Ack(0, "B1"), SignFinalAck(1), Deliver(1, "B1"), Enter(1), Deliver(0, "B1"), LoseDisk(1), RecordAnnouncement(2), RecordAnnouncement(0), RecordAnnouncement(3), Enter(2)
+ok transition/mutation/CrashForgetsFinalAck/replace: 19840 states, 0 s
+    fork: SignFinalAck(0), Crash(0), Ack(3, "A1"), Ack(0, "B1"), SignFinalAck(0), LearnEvidence(0), Ack(2, "A1"), Ack(1, "B1"), SignFinalAck(2), Enter(3), Endorse(3, "B1"), Enter(2), Endorse(2, "B1"), Deliver(2, "A1"), SignFinalAck(1), Enter(1), Endorse(1, "B1"), Deliver(0, "A1"), Deliver(1, "B1")
+ok transition/mutation/RemovedNodeStopsEarly/replace: 67 states, 0 s
+    a member never enters the last epoch: LearnEvidence(3), LearnEvidence(0), LearnEvidence(1), SignFinalAck(0), SignFinalAck(2), Enter(3), LearnEvidence(2), SignFinalAck(1)
+ok transition/mutation/EnterWithoutTips/replace: 10284 states, 0 s
+    fork: SignFinalAck(2), Ack(0, "A1"), Ack(2, "B1"), SignFinalAck(0), Enter(2), LearnEvidence(2), Ack(3, "B1"), Ack(1, "A1"), Endorse(2, "A1"), Enter(3), Deliver(1, "B1"), SignFinalAck(1), Endorse(3, "A1"), Deliver(2, "A1")
+ok transition/mutation/EnterWithoutDeliveries/voter-disk-loss: 29625 states, 0 s
+    no running node has a confirmed batch: Ack(2, "A1"), Ack(0, "A1"), Deliver(0, "A1"), Deliver(1, "A1"), SignFinalAck(1), LoseDisk(1), SignFinalAck(0), Enter(3), SignFinalAck(2), Enter(2)
+ok transition/mutation/EnterWithFewerFinalAcks/replace: 8959 states, 0 s
+    fork: Ack(1, "A1"), Ack(2, "B1"), Ack(0, "B1"), SignFinalAck(2), Enter(2), Endorse(2, "B1"), SignFinalAck(1), Enter(1), Ack(3, "A1"), Endorse(1, "B1"), Deliver(1, "B1"), Enter(3), LearnEvidence(2), Deliver(2, "B1"), LearnEvidence(0), LearnEvidence(3), Endorse(3, "B1"), Deliver(3, "B1"), Deliver(0, "A1")
+ok transition/mutation/EnterWithFewerNewAcks/replace: 328 states, 0 s
+    fork: Enter(3), Ack(3, "A1"), Ack(0, "B1"), LearnEvidence(3), Ack(2, "B1"), Deliver(0, "B1"), Ack(1, "A1"), Deliver(2, "B1"), SignFinalAck(1), Enter(1), Deliver(3, "A1")
+ok transition/mutation/EnterOnlyWithFinalAcks/replace: 16 states, 0 s
+    a member never enters the last epoch: SignFinalAck(2), LearnEvidence(2), Ack(3, "A1"), Ack(1, "B1"), Ack(0, "B1"), Deliver(2, "B1"), Deliver(1, "B1"), Deliver(0, "B1"), LearnEvidence(0), SignFinalAck(0), Enter(2), LearnEvidence(1), Deliver(3, "B1"), Enter(3), SignFinalAck(1)
+ok transition/mutation/FinalAcksIgnoreIncarnations/leaver-disk-loss: 889102 states, 1 s
+    fork: SignFinalAck(0), Ack(2, "A1"), LoseDisk(0), RecordAnnouncement(1), RecordAnnouncement(2), Ack(1, "B1"), LearnEpoch(0, 0), Recover(0), SignFinalAck(0), SignFinalAck(1), Enter(3), RecordAnnouncement(3), Enter(1), LearnEvidence(2), SignFinalAck(2), Deliver(1, "B1"), Deliver(2, "A1")
+ok transition/mutation/VoteOnRemovedChain/seal: 985 states, 0 s
+    a seal omits a delivery of a member: SignFinalAck(1), SignFinalAck(2), Enter(2), Enter(1), SignFinalAck(0), LearnEvidence(1), Ack(0, "A1"), Ack(2, "A1"), Enter(0), Retire(1), Deliver(1, "A1"), Retire(0), DecideEpochTwo { seal: "empty" }
+ok transition/mutation/DropRemovedDependencies/causal: 838 states, 0 s
+    causal order: Ack(1, "A1"), Ack(2, "A1"), Deliver(2, "A1"), Ack(0, "A1"), SignFinalAck(1), Deliver(1, "A1"), LearnEvidence(2), SignFinalAck(0), Enter(0), Enter(1), Endorse(0, "A1"), Send(1), Ack(0, "Y1"), Deliver(0, "Y1")
+ok transition/mutation/OlderCertificateDelivers/seal: 20 states, 0 s
+    a seal omits a delivery of a member: LearnEvidence(2), SignFinalAck(2), LearnEvidence(1), LearnEvidence(0), SignFinalAck(0), Enter(2), Enter(0), SignFinalAck(1), Enter(1), Retire(2), Retire(0), DecideEpochTwo { seal: "empty" }, SignFinalAck(2), Retire(1), SignFinalAck(0), Enter(0), Enter(2), LeakKeys, Deliver(1, "A1")
+ok transition/mutation/NoEndorsement/seal: 196 states, 0 s
+    a member never enters the last epoch: SignFinalAck(0), Ack(1, "A1"), Ack(2, "A1"), Deliver(1, "A1"), SignFinalAck(2), Enter(0), Deliver(2, "A1"), Enter(2), LearnEvidence(1), SignFinalAck(1), Enter(1), Retire(1), Retire(2)
+ok transition/mutation/EndorseOnlyAfterEntering/two-changes: 5655 states, 0 s
+    a member never enters the last epoch: Ack(3, "A1"), LearnEvidence(2), Ack(0, "A1"), SignFinalAck(2), Ack(1, "A1"), Deliver(3, "A1"), Deliver(2, "A1"), LearnEvidence(1), SignFinalAck(0), Enter(3), Enter(2), Enter(0), DecideEpochTwo { seal: "none" }, SignFinalAck(3), Endorse(0, "A1"), SignFinalAck(2), SignFinalAck(1), Enter(1), Endorse(1, "A1"), SignFinalAck(1), Enter(3), Enter(2)
+ok transition/mutation/EndorseBeforeEpochEnds/seal-disk-loss: 10971488 states, 57 s
+    a seal omits a confirmed batch: Ack(2, "A1"), ExpireTimeout, Ack(1, "A1"), SignFinalAck(0), Deliver(0, "A1"), Endorse(0, "A1"), LoseDisk(0), RecordAnnouncement(2), SignFinalAck(2), RecordAnnouncement(1), SignFinalAck(1), Enter(2), Endorse(2, "A1"), Deliver(2, "A1"), Enter(1), LearnEpoch(0, 0), Recover(0), SignFinalAck(0), Enter(0), Retire(2), Retire(1), Deliver(1, "A1"), Retire(0), DecideEpochTwo { seal: "empty" }
+ok transition/mutation/RetireWithoutWaiting/seal: 3347 states, 0 s
+    a seal omits a delivery of a member: Ack(1, "A1"), LearnEvidence(1), SignFinalAck(1), Ack(0, "B1"), LearnEvidence(0), SignFinalAck(0), Enter(1), Retire(1), Enter(0), Retire(0), DecideEpochTwo { seal: "empty" }, SignFinalAck(1), Ack(2, "B1"), Deliver(2, "B1")
+ok transition/mutation/EndorseAfterRetirement/seal: 40 states, 0 s
+    a seal omits a delivery of a member: SignFinalAck(1), LearnEvidence(0), SignFinalAck(2), SignFinalAck(0), Enter(0), Enter(1), Enter(2), Retire(1), Retire(0), Retire(2), DecideEpochTwo { seal: "empty" }, LeakKeys, Endorse(0, "A1"), Endorse(1, "B1"), Endorse(1, "A1"), Deliver(1, "A1")
+ok transition/mutation/CrashForgetsRetirement/seal: 205814 states, 0 s
+    a seal omits a delivery of a member: LearnEvidence(1), SignFinalAck(1), Ack(2, "A1"), Ack(0, "A1"), SignFinalAck(2), Enter(2), LearnEvidence(0), Enter(1), Endorse(2, "A1"), SignFinalAck(0), Enter(0), Retire(0), Retire(1), DecideEpochTwo { seal: "empty" }, SignFinalAck(2), SignFinalAck(1), Enter(2), Enter(1), Crash(0), Endorse(0, "A1"), Retire(0), Deliver(0, "A1")
+ok transition/mutation/RetirementOmitsEndorsements/seal: 2303 states, 0 s
+    a seal omits a delivery of a member: Ack(1, "A1"), Ack(2, "B1"), Ack(0, "A1"), LearnEvidence(1), SignFinalAck(1), SignFinalAck(2), Enter(1), Enter(2), Endorse(2, "A1"), Endorse(1, "A1"), SignFinalAck(0), Enter(0), Retire(0), Retire(1), Retire(2), Deliver(1, "A1"), DecideEpochTwo { seal: "empty" }
+ok transition/mutation/SealWithFewerRetirements/seal: 2257 states, 0 s
+    a seal omits a delivery of a member: Ack(1, "A1"), Ack(2, "B1"), Ack(0, "A1"), LearnEvidence(1), SignFinalAck(1), SignFinalAck(2), Enter(1), Enter(2), Endorse(2, "A1"), Endorse(1, "A1"), SignFinalAck(0), Enter(0), Retire(0), Retire(1), Deliver(1, "A1"), Retire(2), DecideEpochTwo { seal: "empty" }
+ok transition/mutation/IgnoreSeal/seal-promote: 25834 states, 0 s
+    a seal omits a delivery of a member: SignFinalAck(2), Ack(1, "A1"), Ack(3, "A1"), Ack(0, "A1"), SignFinalAck(1), Enter(3), Enter(2), Enter(1), LearnEvidence(0), SignFinalAck(0), Enter(0), Retire(0), Retire(1), DecideEpochTwo { seal: "empty" }, SignFinalAck(1), SignFinalAck(2), SignFinalAck(3), Enter(3), SignFinalAck(0), Enter(1), Enter(2), ExpireTimeout, Endorse(2, "A1"), Endorse(3, "A1"), Deliver(1, "A1")
+ok transition/mutation/RecoverFromFinalAcks/voter-disk-loss: 177092 states, 0 s
+    fork: Ack(1, "A1"), Ack(0, "B1"), SignFinalAck(1), SignFinalAck(2), Enter(1), SignFinalAck(0), LoseDisk(1), RecordAnnouncement(2), Enter(3), Deliver(3, "A1"), RecordAnnouncement(0), LearnEpoch(1, 0), Deliver(0, "A1"), LearnEvidence(3), RecordAnnouncement(3), Recover(1), SignFinalAck(1), Enter(1), Deliver(1, "B1")
+ok transition/mutation/DeliverBeforeEpochIsKnown/seal-disk-loss: 3397 states, 0 s
+    a seal omits a delivery of a member: ExpireTimeout, Ack(0, "A1"), Ack(1, "A1"), Ack(2, "A1"), SignFinalAck(0), SignFinalAck(2), SignFinalAck(1), Deliver(1, "A1"), Endorse(1, "A1"), Enter(2), Enter(0), Retire(2), Retire(0), DecideEpochTwo { seal: "empty" }, SignFinalAck(0), SignFinalAck(2), Endorse(1, "A1"), Enter(0), Enter(1), Retire(1), SignFinalAck(1), LoseDisk(0), RecordAnnouncement(1), RecordAnnouncement(2), Enter(2), Deliver(0, "A1")
+ok transition/mutation/RecoveredNodeEndorses/seal-disk-loss: 622282 states, 6 s
+    a seal omits a delivery of a member: SignFinalAck(2), ExpireTimeout, Ack(1, "A1"), SignFinalAck(1), Enter(2), Enter(1), Ack(0, "A1"), Endorse(2, "A1"), SignFinalAck(0), Enter(0), Retire(2), Retire(1), Retire(0), DecideEpochTwo { seal: "empty" }, LoseDisk(0), RecordAnnouncement(2), SignFinalAck(2), RecordAnnouncement(1), SignFinalAck(1), Enter(2), Enter(1), LearnEpoch(0, 1), Recover(0), Endorse(0, "A1"), Retire(0), Deliver(0, "A1")
+ok transition/mutation/RecoveredNodeSignsRetirement/seal-disk-loss: 445258 states, 1 s
+    a seal omits a confirmed batch: Ack(0, "A1"), Ack(1, "A1"), SignFinalAck(0), SignFinalAck(1), Enter(0), Enter(1), Endorse(0, "A1"), LoseDisk(0), ExpireTimeout, RecordAnnouncement(2), RecordAnnouncement(1), Ack(2, "A1"), Endorse(1, "A1"), Deliver(1, "A1"), SignFinalAck(2), Enter(2), LearnEpoch(0, 1), Recover(0), Retire(2), Retire(0), Retire(1), Deliver(2, "A1"), DecideEpochTwo { seal: "empty" }
 ```
 
 ## seals

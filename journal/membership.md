@@ -192,7 +192,7 @@ A `mutation/` check removes one clause, and passes if it finds a violation. [The
 | Model | Scope | Exhaustive searches | Their states | Random searches of 200,000 runs | Mutations, all detected |
 |---|---|---|---|---|---|
 | `succession` | Two proposals, three attempts, a disk loss | 1 | 3.3 million | 3 | 9 |
-| `transition` | Three epochs, a forked and an honest chain, a disk loss or leaked keys | 18 | 71.4 million | 2 | 0 |
+| `transition` | Three epochs, a forked and an honest chain, a disk loss or leaked keys | 18 | 71.4 million | 8 | 26 |
 | `seals` | A forked chain with two heights, down voters, a disk loss; 5 to 10 nodes | 8 | 3.0 million | 2 | 12 |
 | `handovers` | Two epochs, a fork, a handover on every parent; up to all honest voters replaced | 6 | 10.1 million | 1 | 5 |
 | `tokens` | Three chains, one token, six batches | 4 | 1.7 million | 0 | 3 |
