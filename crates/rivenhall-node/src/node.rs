@@ -147,8 +147,10 @@ impl Node {
                 grpc::serve(client_listener, monitor.clone(), extra_runtimes, supervisor.clone());
             supervisor.spawn_service("gRPC", server);
         }
-        supervisor
-            .spawn_service("HTTP", serve_http(ports.http.clone(), monitor, supervisor.clone()));
+        supervisor.spawn_service(
+            "HTTP",
+            serve_http(ports.http.clone(), monitor.clone(), supervisor.clone()),
+        );
 
         let ListenAddresses { peer, grpc, http } = listen;
         let tls_expiry = humantime::format_rfc3339_seconds(trust.get_current().expires_at);
@@ -158,6 +160,7 @@ impl Node {
             committee_digest,
             regions,
             engine: engine.clone(),
+            monitor,
             trust,
             ports,
         };

@@ -5,6 +5,7 @@
 //! failed reload changes nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use rivenhall_protocol::{Digest, InvalidInput};
 use serde_json::Value;
@@ -15,6 +16,7 @@ use crate::engine::EngineHandle;
 use crate::error::{NodeError, Result};
 use crate::identity::Identity;
 use crate::listener::Ports;
+use crate::monitor::Monitor;
 use crate::peer::SocketOptions;
 use crate::trust::SharedTrust;
 
@@ -34,6 +36,7 @@ pub(crate) struct Reloader {
     pub(crate) committee_digest: Digest,
     pub(crate) regions: Vec<String>,
     pub(crate) engine: EngineHandle,
+    pub(crate) monitor: Arc<Monitor>,
     pub(crate) trust: SharedTrust,
     pub(crate) ports: Ports,
 }
@@ -60,6 +63,7 @@ impl Reloader {
             ignored_keys.insert("committee.nodes.region".to_owned());
         }
 
+        self.monitor.keys_awaiting_restart.lock().clone_from(&ignored_keys);
         self.trust.replace(trust);
         for (port, socket) in [(peer, peer_socket), (grpc, grpc_socket), (http, http_socket)] {
             if socket.is_some() {

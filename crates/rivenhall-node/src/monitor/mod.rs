@@ -9,6 +9,7 @@ mod forecast;
 mod history;
 mod status;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -50,6 +51,8 @@ pub(crate) struct Monitor {
     history: Mutex<History>,
     forecast: Mutex<Forecast>,
     sample: watch::Sender<Option<Arc<Sample>>>,
+    /// The changed settings that the last reload could not apply.
+    pub(crate) keys_awaiting_restart: Mutex<BTreeSet<String>>,
 }
 
 #[derive(Serialize)]
@@ -83,6 +86,7 @@ impl Monitor {
             history,
             forecast: Mutex::default(),
             sample: watch::Sender::default(),
+            keys_awaiting_restart: Mutex::default(),
         })
     }
 

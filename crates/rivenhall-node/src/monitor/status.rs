@@ -43,7 +43,8 @@ impl Monitor {
             .warnings
             .iter()
             .map(ToString::to_string)
-            .chain(versions.describe_mismatch(committee));
+            .chain(versions.describe_mismatch(committee))
+            .chain(self.describe_pending_restart());
         Ok(proto::GetStatusResponse {
             firm: committee.firm_name(*node).to_owned(),
             version: SOFTWARE_VERSION.to_owned(),
@@ -65,6 +66,12 @@ impl Monitor {
             members,
             ..self.encode_availability(&readiness, staleness, lag)
         })
+    }
+
+    fn describe_pending_restart(&self) -> Option<String> {
+        let keys = Vec::from_iter(self.keys_awaiting_restart.lock().clone()).join(", ");
+        (!keys.is_empty())
+            .then(|| format!("a restart is pending, because a reload cannot apply {keys}"))
     }
 
     /// The response to `availability_only`, which every client of a slow node requests at once.

@@ -254,6 +254,26 @@ async fn address_that_needs_a_restart_blocks_no_revocation() {
 }
 
 #[tokio::test]
+async fn status_names_a_changed_region_until_it_is_reverted() {
+    let mut cluster = generate_four_firms();
+    cluster.start_node(0).await;
+    let path = cluster.layout.committee_path();
+    let mut file = rivenhall_api::CommitteeFile::load(&path).unwrap();
+    let warning = "a restart is pending, because a reload cannot apply committee.nodes.region";
+    for (region, is_pending) in [("moved".to_owned(), true), (file.nodes[2].region.clone(), false)]
+    {
+        file.nodes[2].region = region;
+        file.save(&path).unwrap();
+        cluster.get_node(0).reload_config(cluster.load_config(0)).await.unwrap();
+        let status = cluster.connect_client(0).await.get_status(GetStatusRequest::default()).await;
+        assert_eq!(
+            status.unwrap().into_inner().warnings.iter().any(|it| it == warning),
+            is_pending
+        );
+    }
+}
+
+#[tokio::test]
 async fn swapped_ports_block_no_revocation() {
     let mut cluster = generate_four_firms();
     cluster.start_node(0).await;
