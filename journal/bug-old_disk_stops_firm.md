@@ -76,3 +76,7 @@ until that liar shows its certificate to one of them, which then delivers it.
 
 So both branches must stay deliverable, and all nodes must agree on what they contain. That is the third design, which needs new formats. A fix is
 thus possible, and has not been attempted in code.
+
+## With takeovers
+
+A sibling now signs the closing batch, without a restart ([takeovers](takeovers.md)). A split without `q-1` reports on one branch remains.

@@ -27,3 +27,7 @@ Predicted by the model that fixed [superseded_batch_two_contents](bug-superseded
 A forked batch still does not count under D6, and a closing batch (S6) certifies its ancestors. So it can add a second content to a number
 that a sibling has reused, as a withheld certificate can. That takes an equivocation, which P6 excludes as a lie. Copies would not
 close it: a node stores one branch, and the closing batch may extend the other. This is from reading the code.
+
+## With takeovers
+
+A sibling's handover now certifies or drops the superseded batches, and the copies are gone ([takeovers](takeovers.md)).

@@ -33,6 +33,29 @@ One opening by a sibling settles all four. It replaced `closure.rs`, `resumption
 The ack side of "no message before its opening is delivered" applies only to writer incarnations, so that a backlog that an earlier
 release has acked can still be covered.
 
+## Results
+
+The time from a signal to a named producer's node until the next receipt, through `publish --lines` with the firm's profile. Four nodes on
+four cores and loopback, three alternating runs, at a load average of 83 to 107 on 32 cores.
+
+| Signal | 5fc7d67, ms | With takeovers, ms |
+|---|---|---|
+| `SIGKILL` | 1,363; 1,367; 1,369 | 607; 590; 557 |
+| `SIGTERM` | 1,358; 1,702 | 537; 554 |
+| `SIGSTOP` | 1,355; 1,351; 1,686 | 1,357; 1,360; 1,355 |
+
+In the third run of each `SIGTERM`, the stopping node still took the message. After `SIGSTOP`, the client's own detection outlasts most of the lease.
+Nothing was measured across regions.
+
+- **`unsent_batch_two_contents`** no longer shows if the failover follows the crash at once, in 3 of 3 runs. It still shows if the lease has
+  expired by then, and the crashed node returns within the 0.5 s before the takeover. Its script now does that.
+- **The simulator** passed about 5,000 seeds. Of the first 400, 82 started a takeover, 13 delivered a handover during a recovery, 40 closed a forked
+  chain, 9 changed a branch, and in 24 a liar forked its sibling's chain. One seed failed the check that no node *signs* a number that has
+  a receipt: a handover had ended the lease of a node that was cut off. That batch can never be certified, so the check now exempts a fenced incarnation.
+- **The model** of the production replica finds no fork with a handover on two branches (59,808 states), or with two writers on one (160,365).
+  Two writers on two branches did not finish in 6 minutes. The first such search was vacuous, because the rate limit refused the second
+  announcement; the property that both writers get a quorum showed that.
+
 ## Open
 
 - An incarnation with bit 63 was valid in earlier releases, although only a liar could sign one. Its batches no longer verify.

@@ -1,7 +1,8 @@
 """A node that crashes with an unsent batch adds a second content to a number when it returns.
 
 Nodes 0 and 1 are one firm. Node 0 holds the lease of a producer, is cut off, signs "pay 999" as number 2 and is killed. Another
-instance certifies "pay 100" as number 2 on node 1, and node 0 starts again. In the control, node 0 never gets "pay 999".
+instance certifies "pay 100" as number 2 on node 1, and node 0 starts again within 0.5 s.
+In the control, node 0 never gets "pay 999".
 """
 
 import subprocess
@@ -29,6 +30,8 @@ with harness.create_cluster(4, nodes_per_firm=2, start=False) as cluster:
         time.sleep(0.5)
         publisher.kill()
     cluster.kill_nodes([0])
+    # The lease expires, so the next publish does not wait for the takeover that it starts.
+    time.sleep(3)
     cluster.publish_lines(1, ["first", "pay 100"], "--producer", "payments")
     proxy.unblock_directions(directions)
     cluster.start_nodes([0])

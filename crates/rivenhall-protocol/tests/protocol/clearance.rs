@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rivenhall_protocol::{CheckKind, Probe};
+use rivenhall_protocol::CheckKind;
 
 use crate::harness::*;
 
@@ -663,7 +663,7 @@ fn run_with_lagging_sibling(cluster: &mut Cluster, duration: Duration) {
     });
 }
 
-/// Nodes 0 to 2 form a firm. Node 1 has acked the first `acked_count` of the two returned batches of
+/// Node 1 has acked the first `acked_count` of the two returned batches of
 /// node 0, and the other peers both. An announcement has superseded them.
 fn create_cluster_with_superseded_chain(
     fixture: &Fixture,
@@ -689,18 +689,14 @@ fn d6_node_that_lacks_a_superseded_batch_sends_no_other_content() {
 
 #[test]
 fn d6_opening_that_only_the_sibling_receives_blocks_no_producer() {
-    let fixture = Fixture::with_firms(4, 3);
+    let fixture = Fixture::with_firms(4, 2);
     let (mut cluster, chain) = create_cluster_with_superseded_chain(&fixture, 2);
     // Node 1 drops the second batch, but cannot store and forward an opening with an unknown parent.
     let opening = fixture.create_opening(1, &chain[0], [&chain[0]; 3]);
     cluster.nodes[1]
         .receive_frame(0, &fixture.sign_opening(&opening, &fixture.draft_first(0).sign()));
-    // Node 2 cannot take over, so node 1 has to fetch the dropped batch again.
-    cluster.run_with_network(8 * SECOND, |source, destination, message| {
-        let is_lost = source.min(destination) == 0
-            || (destination == 2 && matches!(message, PeerMessage::Probe(Probe::Response { .. })));
-        (!is_lost).then_some(MILLISECOND)
-    });
+    // Its handover has to cover that batch, which the peers report.
+    run_without(&mut cluster, 0, 8 * SECOND);
     cluster.nodes[1].submit_numbers(1, 2..=2, "b");
     run_without(&mut cluster, 0, SECOND);
     assert!(has_receipt(&mut cluster.nodes[1], 1));

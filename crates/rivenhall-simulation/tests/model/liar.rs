@@ -55,7 +55,7 @@ pub(crate) struct Liar {
     /// Each is announced and opened.
     incarnations: Vec<Incarnation>,
     has_reports: bool,
-    /// Two branches of incarnation 0, or one with `has_reports`.
+    /// Of incarnation 0.
     branches: Vec<Batch>,
     /// Of the branches and of every opening so far.
     headers: BTreeMap<Digest, Header>,
@@ -65,12 +65,12 @@ pub(crate) struct Liar {
 
 impl Liar {
     pub(crate) fn new(
-        branch_length: u64,
+        (branch_count, branch_length): (usize, u64),
         incarnations: Vec<Incarnation>,
         has_reports: bool,
     ) -> Self {
         let mut liar = Self { incarnations, has_reports, ..Self::default() };
-        for payload in [b"a", b"b"].into_iter().take(2 - usize::from(has_reports)) {
+        for payload in [b"a", b"b"].into_iter().take(branch_count) {
             let mut parent = None;
             for producer_sequence in 1..=branch_length {
                 let (mut builder, requires) = (BatchBuilder::default(), Vec::new().into());

@@ -35,6 +35,7 @@ enum Showing {
 #[derive(Clone, Copy)]
 struct Bounds {
     honest_count: u16,
+    branch_count: usize,
     branch_length: u64,
     budget: Budget,
     /// Who announces and opens an incarnation of the chain, lowest first. `None` is a false recovery.
@@ -43,7 +44,7 @@ struct Bounds {
     is_disk_lost: bool,
     /// Of node 0. The honest nodes are symmetric, so only it crashes.
     disk_mode: DiskMode,
-    /// If set, the search is for a lost message (B9), and the liar has one branch.
+    /// If set, the search is for a lost message (B9).
     showing: Option<Showing>,
 }
 
@@ -86,8 +87,11 @@ impl Broadcast {
             *last = writer.map_or(Some(Incarnation(1)), |it| last.create_for_writer(it, 0))?;
             Some(*last)
         });
-        let liar =
-            Liar::new(bounds.branch_length, incarnations.collect(), bounds.showing.is_some());
+        let liar = Liar::new(
+            (bounds.branch_count, bounds.branch_length),
+            incarnations.collect(),
+            bounds.showing.is_some(),
+        );
         Self { bounds, table: NodeTable::default(), liar: Mutex::new(liar) }
     }
 
@@ -209,10 +213,12 @@ impl Model for Broadcast {
             Property::<Self>::sometimes("both branches are acked", |model, state| {
                 model.has_acks_of_two_branches(&model.list_nodes(state))
             }),
-            Property::<Self>::sometimes("a node has evidence", |model, state| {
-                model.list_nodes(state)[0].replica.durable_state().get_evidence(CHAIN).is_some()
-            }),
         ];
+        if self.bounds.branch_count > 1 {
+            properties.push(Property::<Self>::sometimes("a node has evidence", |model, state| {
+                model.list_nodes(state)[0].replica.durable_state().get_evidence(CHAIN).is_some()
+            }));
+        }
         let Budget { proof_count, crash_count } = self.bounds.budget;
         if proof_count > 0 || !self.bounds.writers.is_empty() {
             properties
@@ -275,6 +281,7 @@ fn assert_fork(bounds: Bounds) {
 
 const POWER_LOSS: Bounds = Bounds {
     honest_count: 3,
+    branch_count: 2,
     branch_length: 1,
     budget: Budget { proof_count: 0, crash_count: 1 },
     writers: &[],
@@ -288,6 +295,7 @@ const FALSE_RECOVERY: Bounds =
     Bounds { budget: Budget { proof_count: 0, crash_count: 0 }, writers: &[None], ..DISK_LOSS };
 const LOST_CERTIFICATE: Bounds = Bounds {
     budget: Budget { proof_count: 2, crash_count: 1 },
+    branch_count: 1,
     showing: Some(Showing::AfterConfirmation),
     ..DISK_LOSS
 };
@@ -323,7 +331,11 @@ fn no_fork_with_a_handover() {
 #[test]
 #[ignore = "needs an optimized build"]
 fn no_fork_with_competing_writers() {
-    assert_no_fork(Bounds { writers: &[Some(SIBLING), Some(CHAIN)], ..FALSE_RECOVERY });
+    assert_no_fork(Bounds {
+        branch_count: 1,
+        writers: &[Some(SIBLING), Some(CHAIN)],
+        ..FALSE_RECOVERY
+    });
 }
 
 #[test]
