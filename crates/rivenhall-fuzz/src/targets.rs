@@ -110,8 +110,8 @@ pub(crate) fn decode_frame(frame: Bytes) -> Option<()> {
 
 /// Each ack that a node accepts from one stream must arrive unchanged through another.
 fn decode_compact_acks(input: &[u8]) -> Option<()> {
-    let [mut incoming, mut outgoing, mut receiver] =
-        [(); 3].map(|()| TipDictionary::new(&COMMITTEE));
+    let [mut incoming, mut receiver] = [(); 2].map(|()| AckDecoder::new(&COMMITTEE));
+    let mut outgoing = AckEncoder::new(&COMMITTEE);
     for frame in postcard::from_bytes::<Vec<&[u8]>>(input).ok()? {
         let ack = verify_ack(UnverifiedMessage::Ack(incoming.decode_ack(frame).ok()?))?;
         assert_eq!(receiver.decode_ack(&outgoing.encode_ack(&ack).metadata).unwrap(), **ack);
@@ -128,8 +128,8 @@ fn list_ack_seeds() -> Seeds {
     let messages = SAMPLE.frames.iter().map(|sent| UnverifiedMessage::Frame(sent.frame.clone()));
     let acks = Vec::from_iter(messages.filter_map(verify_ack));
     encode_seeds(acks.chunks(8).map(|stream| {
-        let mut dictionary = TipDictionary::new(&COMMITTEE);
-        Vec::from_iter(stream.iter().map(|ack| dictionary.encode_ack(ack).metadata))
+        let mut encoder = AckEncoder::new(&COMMITTEE);
+        Vec::from_iter(stream.iter().map(|ack| encoder.encode_ack(ack).metadata))
     }))
 }
 

@@ -1,12 +1,14 @@
-//! Measures the time to decode and verify acks and batches in a committee of 64 nodes.
+//! Measures the time to decode and verify acks and batches in a committee of 64 nodes, and the cost of
+//! compact acks by committee size.
 
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rivenhall_protocol::{
-    Ack, BatchBuilder, Committee, Digest, HeaderFields, Height, Limits, Member, Message, NodeId,
-    PeerMessage, Position, Progress, SigningKey, Tip, UnverifiedMessage, encode_ack, encode_batch,
+    Ack, AckDecoder, AckEncoder, BatchBuilder, Committee, Digest, HeaderFields, Height, Limits,
+    Member, Message, NodeId, PeerMessage, Position, Progress, SigningKey, Tip, UnverifiedMessage,
+    encode_ack, encode_batch,
 };
 
 const NODE_COUNT: usize = 64;
@@ -15,7 +17,7 @@ const HEIGHT: Height = Height(12_000);
 const REPETITION_COUNT: u64 = 100;
 
 fn create_key(node: NodeId) -> SigningKey {
-    SigningKey::from_seed([node.0 as u8; 32])
+    SigningKey::from_seed(blake3::hash(&node.0.to_le_bytes()).into())
 }
 
 fn create_ack(committee: &Committee, signer: NodeId, counter: u64) -> Bytes {
@@ -61,12 +63,67 @@ fn print_row(
     println!("| {label} | {:.2?} | {:.2?} |", durations[0], durations[1]);
 }
 
-fn main() {
-    let members = Vec::from_iter((0..NODE_COUNT as u16).map(|node| Member {
+fn create_committee(node_count: usize) -> Committee {
+    let members = Vec::from_iter((0..node_count as u16).map(|node| Member {
         public_key: create_key(NodeId(node)).public_key(),
         firm: format!("firm-{node}"),
     }));
-    let committee = &Committee::new(members, Limits::default()).expect("the limits are valid");
+    Committee::new(members, Limits::default()).expect("the limits are valid")
+}
+
+/// Every chain grows by one batch per round, which half of the signers ack one round late.
+fn sign_round(committee: &Committee, round: u64) -> Vec<Ack> {
+    let sign_ack = |signer: NodeId| {
+        let tips = Vec::from_iter(committee.node_ids().map(|chain| {
+            let hash = |value: u64| blake3::hash(&value.to_le_bytes());
+            let is_late = hash(u64::from(signer.0) << 16 | u64::from(chain.0)).as_bytes()[0] % 2;
+            let height = HEIGHT.0 * 10 + u64::from(chain.0) + round - u64::from(is_late);
+            Tip { height: Height(height), digest: Digest(hash(height).into()), ..Tip::default() }
+        }));
+        let list_heights = |gap| tips.iter().map(|tip| Height(tip.height.0 - gap)).collect();
+        let progress = Progress::new(list_heights(2), list_heights(5));
+        Ack::sign(signer, round, Default::default(), tips, progress, committee, &create_key(signer))
+    };
+    committee.node_ids().map(sign_ack).collect()
+}
+
+/// Prints the fastest round. Its signatures are in the verifier's cache.
+fn print_stream_row(node_count: usize, connection_count: usize) {
+    let committee = &create_committee(node_count);
+    let mut encoders = vec![AckEncoder::new(committee); connection_count];
+    let mut decoders = vec![AckDecoder::new(committee); connection_count];
+    let (mut shortest, mut size_bytes) = ([Duration::MAX; 2], 0);
+    for round in 0..20 {
+        let (mut durations, mut retained) = ([Duration::ZERO; 2], Vec::new());
+        size_bytes = 0;
+        for (ack, index) in sign_round(committee, round).iter().zip((0..connection_count).cycle()) {
+            PeerMessage::decode(encode_ack(ack).metadata, committee).expect("the ack is valid");
+            let start = Instant::now();
+            let frame = encoders[index].encode_ack(ack).metadata;
+            durations[0] += start.elapsed();
+            let start = Instant::now();
+            let ack = decoders[index].decode_ack(&frame).expect("the stream is valid");
+            let bundle = PeerMessage::decode_bundle([UnverifiedMessage::Ack(ack)], committee);
+            retained.push(bundle.expect("the ack is valid"));
+            durations[1] += start.elapsed();
+            size_bytes += frame.len();
+        }
+        shortest = [0, 1].map(|index| shortest[index].min(durations[index] / node_count as u32));
+    }
+    let ([encoding, decoding], size_bytes) = (shortest, size_bytes / node_count);
+    println!(
+        "| {node_count} | {connection_count} | {size_bytes} | {encoding:.1?} | {decoding:.1?} |"
+    );
+}
+
+fn main() {
+    println!(
+        "| Nodes | Connections | Bytes per ack | Encoding | Decoding, without the signature |"
+    );
+    for (node_count, connection_count) in [(64, 14), (256, 16), (1000, 16), (1000, 125)] {
+        print_stream_row(node_count, connection_count);
+    }
+    let committee = &create_committee(NODE_COUNT);
     println!("| Bundle | Per ack or message | Without signatures |");
     for count in [1, 2, 4, 8, 16, 43] {
         print_row(&format!("{count} acks"), count, committee, |counter| {

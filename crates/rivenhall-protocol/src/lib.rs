@@ -77,6 +77,7 @@ pub use types::summary::ProducerRun;
 pub use types::traffic::{TrafficCounters, TrafficKind};
 pub use types::warning::{LimitKind, LimitUsage, Warning};
 pub use wire::codec::Encoded;
+pub use wire::compact_ack::{AckDecoder, AckEncoder};
 pub use wire::datagram::{Packet, split_block_frame};
 pub use wire::feed::{FeedSelection, Lane, LaneSet, RelayRequest};
 pub use wire::number_check::{CheckKind, CheckRound, NumberCheck};
@@ -87,7 +88,6 @@ pub use wire::send_queue::SendQueue;
 pub use wire::snapshot_message::{
     Attestation, ChunkId, SnapshotMessage, SnapshotOffer, SnapshotPart,
 };
-pub use wire::tip_dictionary::TipDictionary;
 pub use wire::{
     Fetch, FetchKind, HeightMask, MAX_REQUESTS_PER_PEER, PeerMessage, UnverifiedMessage,
     WIRE_VERSION, encode_ack, encode_batch, encode_certificate, encode_range, encode_shard,

@@ -233,8 +233,8 @@ fn run_replica(arguments: &Arguments, traffic: &Steps, totals: &mut Totals) -> L
     let committee = &create_committee(arguments.load.nodes);
     committee.build_verification_tables();
     let mut replica = create_replica(committee, Duration::from_millis(arguments.load.interval_ms));
-    let [mut decoders, mut encoders] =
-        [(); 2].map(|()| vec![TipDictionary::new(committee); committee.size()]);
+    let mut decoders = vec![AckDecoder::new(committee); committee.size()];
+    let mut encoders = vec![AckEncoder::new(committee); committee.size()];
     let mut log = Log::new();
     for (step, bundles) in (0..).zip(traffic) {
         let now = STEP * step;
@@ -283,7 +283,7 @@ fn run_replica(arguments: &Arguments, traffic: &Steps, totals: &mut Totals) -> L
 
 fn decode_frames(
     frames: &[Frame],
-    dictionary: &mut TipDictionary,
+    decoder: &mut AckDecoder,
     committee: &Committee,
     totals: &mut Totals,
 ) -> Vec<PeerMessage> {
@@ -297,7 +297,7 @@ fn decode_frames(
     let bundle = frames.iter().map(|frame| match frame {
         Frame::Batch(bytes) => UnverifiedMessage::Frame(bytes.clone()),
         Frame::CompactAck(bytes) => {
-            UnverifiedMessage::Ack(dictionary.decode_ack(bytes).expect("the stream is valid"))
+            UnverifiedMessage::Ack(decoder.decode_ack(bytes).expect("the stream is valid"))
         }
     });
     let decode_bundle = || PeerMessage::decode_bundle(bundle, committee);

@@ -113,7 +113,7 @@ impl SyntheticLoad {
             .collect();
 
         let (mut steps, mut in_flight) = (Steps::new(), BTreeMap::new());
-        let mut dictionaries = vec![TipDictionary::new(committee); node_count];
+        let mut encoders = vec![AckEncoder::new(committee); node_count];
         let mut receive_message = |((step, signer, _), message): ((u64, usize, u64), _)| {
             let source = regions.find_source(signer);
             let frame = match message {
@@ -121,7 +121,7 @@ impl SyntheticLoad {
                     Frame::Batch(encode_batch(&it.header, &it.body).to_frame())
                 }
                 SignedMessage::Ack(it) => {
-                    Frame::CompactAck(dictionaries[source].encode_ack(&it).to_frame())
+                    Frame::CompactAck(encoders[source].encode_ack(&it).to_frame())
                 }
             };
             steps.resize_with(step as usize + 1, BTreeMap::new);

@@ -132,16 +132,16 @@ fn time_work<T>(total_ms: &mut f64, work: impl FnOnce() -> T) -> T {
 }
 
 /// Both ends of a connection. A relay sends as many acks as it receives.
-struct Connection([TipDictionary; 2]);
+struct Connection(AckEncoder, AckDecoder);
 
 impl Connection {
     fn new(committee: &Committee) -> Self {
-        Self([(); 2].map(|()| TipDictionary::new(committee)))
+        Self(AckEncoder::new(committee), AckDecoder::new(committee))
     }
 
     /// Encodes, decodes and verifies `acks` with the product's code, and returns their size.
     fn transfer_acks(&mut self, acks: &[Ack], committee: &Committee) -> usize {
-        let [encoder, decoder] = &mut self.0;
+        let Self(encoder, decoder) = self;
         let frames = Vec::from_iter(acks.iter().map(|ack| encoder.encode_ack(ack).to_frame()));
         let bundle =
             frames.iter().map(|it| UnverifiedMessage::Ack(decoder.decode_ack(it).unwrap()));

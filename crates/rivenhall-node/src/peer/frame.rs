@@ -12,7 +12,7 @@
 use std::io::{self, IoSlice};
 
 use bytes::{BufMut, Bytes};
-use rivenhall_protocol::{Committee, Encoded, TipDictionary, VerifiedAck};
+use rivenhall_protocol::{AckEncoder, Committee, Encoded, VerifiedAck};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::Instant;
 
@@ -74,7 +74,7 @@ pub(super) async fn read_body(
 /// Gathers frames without copying them, so that they share TLS records and one system call.
 pub(super) struct FrameWriter<S> {
     stream: S,
-    dictionary: TipDictionary,
+    ack_encoder: AckEncoder,
     frames: Vec<([u8; 5], Encoded)>,
     size_bytes: usize,
     created_at: Instant,
@@ -85,7 +85,7 @@ impl<S: AsyncWrite + Unpin> FrameWriter<S> {
     pub(super) fn new(stream: S, committee: &Committee) -> Self {
         Self {
             stream,
-            dictionary: TipDictionary::new(committee),
+            ack_encoder: AckEncoder::new(committee),
             frames: Vec::new(),
             size_bytes: 0,
             created_at: Instant::now(),
@@ -114,7 +114,7 @@ impl<S: AsyncWrite + Unpin> FrameWriter<S> {
     }
 
     pub(super) async fn write_ack(&mut self, ack: &VerifiedAck) -> io::Result<()> {
-        let body = self.dictionary.encode_ack(ack);
+        let body = self.ack_encoder.encode_ack(ack);
         self.write_frame(FrameHeader::CompactAck { size_bytes: body.size_bytes() as u32 }, body)
             .await
     }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::try_unfold;
-use rivenhall_protocol::{PeerMessage, TipDictionary, UnverifiedMessage};
+use rivenhall_protocol::{AckDecoder, PeerMessage, UnverifiedMessage};
 use tokio::io::ReadHalf;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
@@ -38,10 +38,10 @@ pub(super) async fn read_frames(
     byte_share: Arc<Semaphore>,
 ) -> Result<Infallible, ConnectionError> {
     let (connection, byte_share) = (&*connection, &byte_share);
-    let mut dictionary = TipDictionary::new(&connection.transport.config.committee);
-    let frames = try_unfold((&mut stream, &mut dictionary), |(stream, dictionary)| async move {
-        let frame = read_frame(connection, stream, dictionary, byte_share).await;
-        frame.map(|frame| Some((frame, (stream, dictionary))))
+    let mut decoder = AckDecoder::new(&connection.transport.config.committee);
+    let frames = try_unfold((&mut stream, &mut decoder), |(stream, decoder)| async move {
+        let frame = read_frame(connection, stream, decoder, byte_share).await;
+        frame.map(|frame| Some((frame, (stream, decoder))))
     });
     let mut bundles = pin!(frames.ready_chunks(MAX_BUNDLE_LENGTH));
     let mut arrival = ArrivalEstimator::default();
@@ -60,7 +60,7 @@ pub(super) async fn read_frames(
 async fn read_frame(
     connection: &Connection,
     stream: &mut ReadHalf<PeerStream>,
-    dictionary: &mut TipDictionary,
+    decoder: &mut AckDecoder,
     byte_share: &Arc<Semaphore>,
 ) -> Result<Frame, ConnectionError> {
     let record_input = || connection.heartbeat.lock().record_input();
@@ -84,7 +84,7 @@ async fn read_frame(
     };
     let body = read_body(stream, size_bytes as usize, record_progress).await?;
     let message = match header {
-        FrameHeader::CompactAck { .. } => UnverifiedMessage::Ack(dictionary.decode_ack(&body)?),
+        FrameHeader::CompactAck { .. } => UnverifiedMessage::Ack(decoder.decode_ack(&body)?),
         _ => UnverifiedMessage::Frame(body),
     };
     Ok(Frame::Message(message, byte_permit))

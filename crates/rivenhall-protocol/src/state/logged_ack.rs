@@ -14,7 +14,7 @@ use crate::types::ack::{AckProof, AckStatement, VerifiedAck};
 use crate::types::ack_tips::{AckTips, TipStatuses};
 use crate::types::error::PeerFault;
 use crate::types::ids::LogIndex;
-use crate::wire::tip_dictionary::{CompactTips, TipDictionary};
+use crate::wire::tip_dictionary::{CompactTips, TipDictionary, count_logged_slots};
 
 /// A longer group repeats fewer tips. But a certificate reads half a group more than its quorum, and
 /// a damaged record makes the rest of its group unreadable.
@@ -89,7 +89,7 @@ impl AckStream {
 
     fn extend_group(&mut self, index: LogIndex, committee: &Committee) -> &mut TipDictionary {
         let group = self.0.get_or_insert_with(|| Group {
-            dictionary: TipDictionary::new_logged(committee),
+            dictionary: TipDictionary::new(committee.size(), count_logged_slots(committee.size())),
             first_index: index,
             last_index: index,
             ack_count: 0,

@@ -136,11 +136,11 @@ impl AckTips {
     /// Returns the function from a chain to its path: the other leaves of its group, and then the
     /// siblings from the bottom up.
     pub(crate) fn create_prover(&self) -> impl Fn(NodeId) -> Vec<Digest> + use<> {
-        let groups = self.hash_leaves();
-        let tree = merkle::Tree::new(hash_groups(&groups));
+        let leaves = self.hash_leaves();
+        let tree = merkle::Tree::new(hash_groups(&leaves));
         move |chain| {
             let group_index = chain.index() / GROUP_LENGTH;
-            let mut path = groups[group_index].to_vec();
+            let mut path = leaves[group_index * GROUP_LENGTH..][..GROUP_LENGTH].to_vec();
             path.remove(chain.index() % GROUP_LENGTH);
             path.extend(tree.get_path(group_index));
             path
@@ -148,13 +148,13 @@ impl AckTips {
     }
 
     /// The last group is padded with zero digests.
-    fn hash_leaves(&self) -> Vec<[Digest; GROUP_LENGTH]> {
+    fn hash_leaves(&self) -> Vec<Digest> {
         let mut leaves = hash_tips(&self.tips);
         for (chain, status) in self.iter_reports() {
             leaves[chain.index()] = hash_status(leaves[chain.index()], status);
         }
         leaves.resize(leaves.len().next_multiple_of(GROUP_LENGTH), Digest::default());
-        leaves.as_chunks().0.to_vec()
+        leaves
     }
 }
 
@@ -171,7 +171,7 @@ pub(crate) fn fold_path(
         chain.index() % GROUP_LENGTH,
         hash_status(hash_tips(&[entry.tip])[0], entry.status),
     );
-    let node = hash_groups(group.as_chunks().0)[0];
+    let node = hash_groups(&group)[0];
     merkle::fold_path(
         node,
         chain.index() / GROUP_LENGTH,
@@ -197,7 +197,8 @@ fn hash_status(tip_hash: Digest, status: TipStatus) -> Digest {
     }
 }
 
-fn hash_groups(groups: &[[Digest; GROUP_LENGTH]]) -> Vec<Digest> {
+fn hash_groups(leaves: &[Digest]) -> Vec<Digest> {
+    let groups = leaves.as_chunks::<GROUP_LENGTH>().0;
     Domain::ACK_GROUP.hash_blocks(groups.iter(), |group, input: &mut [u8; 32 * GROUP_LENGTH]| {
         for (bytes, leaf) in input.as_chunks_mut().0.iter_mut().zip(group) {
             *bytes = leaf.0;

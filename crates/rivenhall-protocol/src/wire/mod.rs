@@ -2,6 +2,7 @@
 //! is a batch, and by the data if it is a range or a shard.
 
 pub(crate) mod codec;
+pub(crate) mod compact_ack;
 pub(crate) mod datagram;
 pub(crate) mod feed;
 pub(crate) mod number_check;
@@ -78,7 +79,7 @@ pub enum PeerMessage {
 /// A message as a transport receives it.
 pub enum UnverifiedMessage {
     Frame(Bytes),
-    /// From a [`TipDictionary`](crate::TipDictionary).
+    /// From an [`AckDecoder`](crate::AckDecoder).
     Ack(Ack),
 }
 

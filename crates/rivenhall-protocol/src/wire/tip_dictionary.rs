@@ -1,41 +1,20 @@
-//! Compact acks. Acks of different signers name the same tips, so a stream carries each tip once.
-//! A stream is one direction of a connection, or a group of acks in the log.
+//! Acks of different signers name the same tips, so a stream carries each tip once. A stream is one
+//! direction of a connection, or a group of acks in the log.
 //!
 //! The encoding is lossless for every valid ack, and depends on nothing but the stream. So a header
 //! that the receiver lacks delays no ack, and a lying signer can only make acks less compact.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 
-use crate::crypto::signed::Signed;
-use crate::membership::committee::Committee;
-use crate::types::ack::{Ack, AckStatement};
-use crate::types::ack_tips::{AckTips, TipStatuses};
+use crate::types::ack::Ack;
 use crate::types::error::{PeerFault, ensure};
 use crate::types::header::Tip;
 use crate::types::ids::NodeId;
-use crate::types::progress::Progress;
-use crate::wire::codec::{self, Encoded, byte_string};
+use crate::wire::codec::byte_string;
 
-/// For all chains. A node receives about this many batches in 300 ms, the most by which two signers'
-/// acks of one batch differ.
-const TOTAL_SLOT_COUNT: usize = 2048;
-/// Per chain. Where the total allows no more, an interval exceeds the delay between any two regions,
-/// so acks of one round differ by one batch.
-const MIN_SLOT_COUNT: usize = 2;
-/// Part of the log's format.
-const MIN_LOGGED_SLOT_COUNT: usize = 4;
+const MIN_SLOT_COUNT: usize = 4;
 const MAX_SLOT_COUNT: usize = 32;
 const NEW_TIP: u8 = u8::MAX;
-
-#[derive(Serialize, Deserialize)]
-struct CompactAck {
-    statement: Signed<AckStatement>,
-    progress: Arc<Progress>,
-    tips: CompactTips,
-    statuses: TipStatuses,
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct CompactTips {
@@ -53,7 +32,7 @@ impl CompactTips {
 
 /// The recent tips of one ordered, lossless stream. Its two ends each keep one.
 #[derive(Clone)]
-pub struct TipDictionary {
+pub(crate) struct TipDictionary {
     chain_count: usize,
     /// Per chain. A power of two, and a tip's slot is its height modulo this.
     slot_count: usize,
@@ -64,43 +43,23 @@ pub struct TipDictionary {
 }
 
 impl TipDictionary {
-    pub fn new(committee: &Committee) -> Self {
-        let (chain_count, shared_slot_count) =
-            (committee.size(), count_shared_slots(committee.size()));
+    pub(crate) fn new(chain_count: usize, shared_slot_count: usize) -> Self {
         Self { chain_count, slot_count: 0, shared_slot_count, first_signer: None, tips: Vec::new() }
     }
 
-    pub(crate) fn new_logged(committee: &Committee) -> Self {
-        Self { shared_slot_count: count_logged_slots(committee.size()), ..Self::new(committee) }
-    }
-
-    /// `ack` must have one tip per node.
-    pub fn encode_ack(&mut self, ack: &Ack) -> Encoded {
-        let (statement, progress) = (ack.statement.clone(), ack.progress.clone());
-        let (tips, statuses) = (self.compress_tips(ack), ack.tips.statuses.clone());
-        let compact = CompactAck { statement, progress, tips, statuses };
-        Encoded { metadata: codec::encode(&compact).into(), ..Encoded::default() }
-    }
-
-    /// The ack is not verified. After an error, the stream cannot be decoded further.
-    pub fn decode_ack(&mut self, bytes: &[u8]) -> Result<Ack, PeerFault> {
-        let CompactAck { statement, progress, tips, statuses } = codec::decode(bytes)?;
-        let tips = self.expand_tips(statement.signer, &tips)?;
-        Ok(Ack { statement, tips: AckTips { tips, statuses }, progress })
-    }
-
+    /// `ack` must have one tip per chain.
     pub(crate) fn compress_tips(&mut self, ack: &Ack) -> CompactTips {
-        let mut new_tips = Vec::new();
+        let (mut new_tips, mut slots) = (Vec::new(), vec![NEW_TIP; self.chain_count]);
         let chains = self.list_chain_slots(ack.signer()).zip(&ack.tips.tips);
-        let slots = Vec::from_iter(chains.map(|(known_tips, &tip)| {
-            let slot = get_slot(tip, known_tips);
-            if known_tips[slot] == tip {
-                return slot as u8;
+        for ((known_tips, tip), slot) in chains.zip(&mut slots) {
+            let index = get_slot(tip, known_tips);
+            if known_tips[index] == *tip {
+                *slot = index as u8;
+            } else {
+                known_tips[index] = *tip;
+                new_tips.push(*tip);
             }
-            known_tips[slot] = tip;
-            new_tips.push(tip);
-            NEW_TIP
-        }));
+        }
         CompactTips { new_tips, slots }
     }
 
@@ -109,36 +68,32 @@ impl TipDictionary {
         signer: NodeId,
         CompactTips { new_tips, slots }: &CompactTips,
     ) -> Result<Vec<Tip>, PeerFault> {
-        ensure(slots.len() == self.chain_count, PeerFault::Ack("expected one slot per node"))?;
-        let (mut new_tips, mut tips) = (new_tips.iter(), Vec::with_capacity(slots.len()));
-        for (known_tips, &slot) in self.list_chain_slots(signer).zip(slots) {
-            let tip = if slot == NEW_TIP {
-                new_tips.next().inspect(|&&tip| known_tips[get_slot(tip, known_tips)] = tip)
-            } else {
-                known_tips.get(usize::from(slot))
-            };
-            let Some(&tip) = tip else { return Err(PeerFault::Ack("a slot names no tip")) };
-            tips.push(tip);
+        let new_count = slots.iter().filter(|&&slot| slot == NEW_TIP).count();
+        let is_complete = slots.len() == self.chain_count && new_count == new_tips.len();
+        ensure(is_complete, PeerFault::Ack("expected one slot or new tip per node"))?;
+        let mut slots = slots.clone();
+        let chains = self.list_chain_slots(signer).zip(&mut slots);
+        for ((known_tips, slot), tip) in chains.filter(|it| *it.1 == NEW_TIP).zip(new_tips) {
+            let index = get_slot(tip, known_tips);
+            (known_tips[index], *slot) = (*tip, index as u8);
         }
-        ensure(new_tips.next().is_none(), PeerFault::Ack("a new tip belongs to no chain"))?;
-        Ok(tips)
+        let is_valid = usize::from(slots.iter().copied().fold(0, u8::max)) < self.slot_count;
+        ensure(is_valid, PeerFault::Ack("a slot names no tip"))?;
+        // A loop of its own, so that its cache misses overlap.
+        let chains = self.tips.chunks_exact(self.slot_count).zip(slots);
+        Ok(chains.map(|(known_tips, slot)| known_tips[usize::from(slot)]).collect())
     }
 
     /// One signer never returns to an earlier tip, so a stream has one slot per chain until it
     /// carries a second signer. Most connections of a large committee never do.
     fn list_chain_slots(&mut self, signer: NodeId) -> impl Iterator<Item = &mut [Tip]> {
-        let slot_count = if *self.first_signer.get_or_insert(signer) == signer {
-            1
-        } else {
-            self.shared_slot_count
-        };
+        let is_only_signer = *self.first_signer.get_or_insert(signer) == signer;
+        let slot_count = if is_only_signer { 1 } else { self.shared_slot_count };
         if slot_count > self.slot_count {
-            let old_tips = std::mem::replace(
-                &mut self.tips,
-                vec![Tip::default(); self.chain_count * slot_count],
-            );
+            let empty = vec![Tip::default(); self.chain_count * slot_count];
+            let old_tips = std::mem::replace(&mut self.tips, empty);
             for (known_tips, tip) in self.tips.chunks_exact_mut(slot_count).zip(old_tips) {
-                known_tips[get_slot(tip, known_tips)] = tip;
+                known_tips[get_slot(&tip, known_tips)] = tip;
             }
             self.slot_count = slot_count;
         }
@@ -146,14 +101,21 @@ impl TipDictionary {
     }
 }
 
-pub(crate) fn count_logged_slots(node_count: usize) -> usize {
-    count_shared_slots(node_count).max(MIN_LOGGED_SLOT_COUNT)
+/// The heights per chain that concurrent acks name. A node receives at most about 4,096 batches in
+/// 300 ms, the most by which two signers' acks of one batch differ.
+pub(crate) fn count_stream_slots(chain_count: usize) -> usize {
+    count_slots(4096, chain_count)
 }
 
-fn count_shared_slots(node_count: usize) -> usize {
-    1 << (TOTAL_SLOT_COUNT / node_count).clamp(MIN_SLOT_COUNT, MAX_SLOT_COUNT).ilog2()
+fn count_slots(total_count: usize, chain_count: usize) -> usize {
+    1 << (total_count / chain_count).clamp(MIN_SLOT_COUNT, MAX_SLOT_COUNT).ilog2()
 }
 
-fn get_slot(tip: Tip, known_tips: &[Tip]) -> usize {
+/// Part of the log's format.
+pub(crate) fn count_logged_slots(chain_count: usize) -> usize {
+    count_slots(2048, chain_count)
+}
+
+fn get_slot(tip: &Tip, known_tips: &[Tip]) -> usize {
     tip.height.0 as usize & (known_tips.len() - 1)
 }

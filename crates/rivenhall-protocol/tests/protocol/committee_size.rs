@@ -147,10 +147,10 @@ fn repeated_acks_do_not_keep_an_idle_node_scanning() {
 }
 
 #[test]
-fn log_keeps_four_tips_per_chain_of_1000_and_a_connection_two() {
+fn log_and_connection_keep_four_tips_per_chain_of_1000() {
     let fixture = Fixture::with_firms(1000, 1);
     let committee = &fixture.committee;
-    let (mut dictionary, mut stream) = (TipDictionary::new(committee), AckStream::default());
+    let (mut encoder, mut stream) = (AckEncoder::new(committee), AckStream::default());
     let sizes = [(1, 1), (2, 2), (3, 3), (4, 2), (5, 1)].map(|(signer, height)| {
         let tips = vec![Tip { height: Height(height), ..Tip::default() }; 1000];
         let progress = (*sign_progress(&fixture, signer, 0).progress).clone();
@@ -169,8 +169,8 @@ fn log_keeps_four_tips_per_chain_of_1000_and_a_connection_two() {
             panic!("the ack is invalid")
         };
         let record = Record::PeerAck(stream.compress_ack(LogIndex(signer.into()), &ack, committee));
-        [record.encode(), dictionary.encode_ack(&ack)].map(|it| it.size_bytes())
+        [record.encode(), encoder.encode_ack(&ack)].map(|it| it.size_bytes())
     });
     let is_compact = sizes.map(|sizes| sizes.map(|size_bytes| size_bytes < 4000));
-    assert_eq!(is_compact[2..], [[false, false], [true, true], [true, false]]);
+    assert_eq!(is_compact[2..], [[false, false], [true, true], [true, true]]);
 }

@@ -26,7 +26,8 @@ fn create_ack(fixture: &Fixture, signer: u16, height: u64, branch: u8) -> Verifi
 #[test]
 fn acks_are_unchanged_and_only_known_tips_are_omitted() {
     let fixture = Fixture::with_firms(NODE_COUNT, 1);
-    let [mut encoder, mut decoder] = [(); 2].map(|()| TipDictionary::new(&fixture.committee));
+    let mut encoder = AckEncoder::new(&fixture.committee);
+    let mut decoder = AckDecoder::new(&fixture.committee);
     let steps = [
         ("first", 12_000, 1, false),
         ("same tips", 12_000, 1, true),
@@ -48,11 +49,11 @@ fn acks_are_unchanged_and_only_known_tips_are_omitted() {
 #[test]
 fn altered_byte_or_wrong_dictionary_gives_no_valid_ack() {
     let fixture = Fixture::with_firms(NODE_COUNT, 1);
-    let mut encoder = TipDictionary::new(&fixture.committee);
+    let mut encoder = AckEncoder::new(&fixture.committee);
     let [first, second] =
         [0, 1].map(|signer| encoder.encode_ack(&create_ack(&fixture, signer, 5, 1)).metadata);
     let decode_stream = |frames: &[&[u8]]| {
-        let mut decoder = TipDictionary::new(&fixture.committee);
+        let mut decoder = AckDecoder::new(&fixture.committee);
         let acks = frames.iter().map(|frame| decoder.decode_ack(frame).map(UnverifiedMessage::Ack));
         PeerMessage::decode_bundle(acks.collect::<Result<Vec<_>, _>>()?, &fixture.committee)
     };
@@ -97,4 +98,24 @@ fn logged_acks_give_the_same_proofs_and_depend_only_on_their_group() {
     let shared = [7, GROUP_LENGTH].map(|index| acks[index].prove_tip(NodeId(6)));
     assert_eq!(load_proofs(&indexes, 8).unwrap(), [&expected[..], &shared]);
     assert_eq!(load_proofs(&indexes, 6), Err(None));
+}
+
+#[test]
+fn any_heights_and_statuses_are_unchanged_and_usual_ones_take_two_bytes_per_chain() {
+    let fixture = Fixture::with_firms(NODE_COUNT, 1);
+    let committee = &fixture.committee;
+    let (mut encoder, mut decoder) = (AckEncoder::new(committee), AckDecoder::new(committee));
+    let mut transfer_ack = |delivered: &[u64], released: &[u64], status| {
+        let tip = Tip { height: Height(1 << 30), ..Tip::default() };
+        let entries = vec![TipEntry { tip, status }; committee.size()];
+        let repeat = |it: &[u64]| it.iter().cycle().take(64).map(|&it| Height(it)).collect();
+        let (progress, key) = (Progress::new(repeat(delivered), repeat(released)), create_key(0));
+        let ack = Ack::sign(NodeId(0), 1, Default::default(), entries, progress, committee, &key);
+        let bytes = encoder.encode_ack(&ack).metadata;
+        assert_eq!(decoder.decode_ack(&bytes).unwrap(), ack);
+        bytes.len()
+    };
+    let heights = [0, (1 << 30) - 15, (1 << 30) - 14, 1 << 30, (1 << 30) + 1, u64::MAX, 15];
+    transfer_ack(&heights, &heights[1..], TipStatus::new_superseded(Incarnation(u64::MAX)));
+    assert!(transfer_ack(&heights[2..4], &[(1 << 30) - 14], TipStatus::VOTE) < 160 + 2 * 64);
 }

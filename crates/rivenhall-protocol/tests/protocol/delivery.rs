@@ -163,3 +163,21 @@ fn b5_replayed_old_ack_does_not_hide_a_newer_one() {
     node.receive_batches([&batch]);
     assert_eq!(node.list_delivered(), [(1, 1)]);
 }
+
+/// Node 3 fills the index with invented tips, and node 2 with repetitions, until it is pruned.
+#[test]
+fn b5_early_votes_outlast_any_number_of_other_votes() {
+    let fixture = Fixture::new();
+    let chain = fixture.create_chain(1, 2, "a");
+    let mut node = Node::new(&fixture, 0);
+    node.receive_frame(1, &fixture.sign_ack(1, 1, &[&chain[0]], &[]));
+    node.receive_frame(1, &fixture.sign_ack(1, 2, &[&chain[1]], &[]));
+    for counter in 1..=600 {
+        let invented = fixture.create_chain(1, 1, &counter.to_string());
+        node.handle_frame(3, &fixture.sign_ack(3, counter, &[&invented[0]], &[]));
+        node.handle_frame(2, &fixture.sign_ack(2, counter, &[&chain[0]], &[]));
+    }
+    assert_eq!(node.list_delivered(), []);
+    node.receive_batches(&chain[..1]);
+    assert_eq!(node.list_delivered(), [(1, 1)]);
+}

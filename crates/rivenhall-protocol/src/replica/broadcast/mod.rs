@@ -1,5 +1,6 @@
 //! B2 to B5: a batch is stored, acked, certified by a quorum of acks and delivered.
 
+mod ack_queues;
 pub(super) mod acker;
 mod claims;
 pub(super) mod confirmation;
@@ -11,6 +12,7 @@ pub(super) mod own_report;
 pub(super) mod pacer;
 pub(super) mod postponement;
 pub(super) mod recent;
+mod reports;
 pub(super) mod tally;
 mod throttle;
-mod voters;
+mod votes;

@@ -7,7 +7,7 @@
 use crate::types::ack::Ack;
 use crate::types::ids::{Incarnation, NodeId};
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum OwnReport {
     /// The node may sign (S2), so its log has every incarnation that its acks have named.
     Valid,

@@ -250,7 +250,7 @@ impl GapFetcher {
         };
         let tip = ack.get_tip(self.chain);
         match chain.get_pending(height) {
-            Some(batch) => !view.tally.is_tip_stored(peer, self.chain) && batch.header.tip() != tip,
+            Some(batch) => batch.header.tip() != tip,
             None => (chain.delivered_header().map(|header| header.tip()))
                 .is_some_and(|delivered| delivered.slot() == tip.slot() && delivered != tip),
         }

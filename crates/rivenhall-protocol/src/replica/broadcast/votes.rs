@@ -1,0 +1,284 @@
+//! An index from each uncertified tip to the queued acks that vote for it.
+//!
+//! An ack is in the CPU's cache when it arrives, and no longer when a quorum needs it. So its votes are
+//! indexed on arrival, whether or not their batches are stored, and a quorum search reads no ack. Its
+//! cost does not depend on how far the acks are ahead of the batches.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use super::ack_queues::{AckId, AckQueues, list_exclusions};
+use crate::crypto::Digest;
+use crate::membership::committee::Committee;
+use crate::state::{Chain, DurableState};
+use crate::types::ack::Ack;
+use crate::types::header::Tip;
+use crate::types::ids::{Height, Incarnation, NodeId};
+use crate::wire::tip_dictionary::count_stream_slots;
+
+/// Per signer and chain, the votes that a node without lag holds at most.
+const MIN_PRUNING_THRESHOLD: usize = 4;
+
+/// A [`Tip`] that is ordered by its height first.
+type TipKey = (Height, Incarnation, Digest);
+
+fn to_key(tip: Tip) -> TipKey {
+    (tip.height, tip.incarnation, tip.digest)
+}
+
+#[derive(Clone, Default)]
+struct TipVotes {
+    tip: Tip,
+    ids: Vec<AckId>,
+}
+
+#[derive(Clone, Default)]
+struct ChainVotes {
+    /// In the order of their arrival. Some may have left their queue.
+    acks: BTreeMap<TipKey, Vec<AckId>>,
+    /// Votes that are not in `acks` yet, by their height modulo a power of two. An insertion here
+    /// reads a third of the cache lines.
+    buffers: Box<[TipVotes]>,
+    /// In both.
+    vote_count: usize,
+    pruning_threshold: usize,
+    /// These two are as of the last [`VoteIndex::update_chain`].
+    certified_height: Height,
+    stored_digest: Digest,
+    /// One bit per signer that may have a vote for a stored batch, and how many are set.
+    voters: Box<[u64]>,
+    voter_count: usize,
+    /// After a failed search, no quorum exists before this many more such votes have arrived.
+    missing_count: usize,
+}
+
+impl ChainVotes {
+    #[inline]
+    fn get_buffer_index(&self, height: Height) -> usize {
+        height.0 as usize & (self.buffers.len() - 1)
+    }
+
+    #[inline]
+    fn insert_vote(&mut self, tip: Tip, id: AckId) {
+        let index = self.get_buffer_index(tip.height);
+        if self.buffers[index].tip != tip {
+            self.flush_buffer(index);
+            self.buffers[index].tip = tip;
+        }
+        self.buffers[index].ids.push(id);
+        self.vote_count += 1;
+    }
+
+    fn flush_buffer(&mut self, index: usize) {
+        let TipVotes { tip, ids } = &mut self.buffers[index];
+        if tip.height <= self.certified_height {
+            self.vote_count -= ids.len();
+        } else if !ids.is_empty() {
+            self.acks.entry(to_key(*tip)).or_default().extend_from_slice(ids);
+        }
+        ids.clear();
+    }
+
+    /// Starts from the votes for the uncertified batches of `chain`.
+    fn count_voters(&mut self, chain: &Chain) {
+        self.voters.fill(0);
+        for tip in chain.uncertified_batches().map(|batch| batch.header.tip()) {
+            let buffer = &self.buffers[self.get_buffer_index(tip.height)];
+            let buffered = Some(&buffer.ids).filter(|_| buffer.tip == tip);
+            for ids in buffered.into_iter().chain(self.acks.get(&to_key(tip))) {
+                for id in ids {
+                    set_bit(&mut self.voters, id.signer());
+                }
+            }
+        }
+        self.voter_count = self.voters.iter().map(|word| word.count_ones() as usize).sum();
+        self.missing_count = 0;
+    }
+
+    fn may_have_quorum(&self, quorum: usize) -> bool {
+        self.voter_count >= quorum && self.missing_count == 0
+    }
+
+    /// R4: removes the votes of acks that have left their queue, and those that a later ack repeats
+    /// with the same incarnations.
+    fn prune_votes(&mut self, queues: &mut AckQueues, node_count: usize) {
+        (0..self.buffers.len()).for_each(|index| self.flush_buffer(index));
+        // By signer: the tip and the statement of its last kept vote.
+        let mut kept = vec![None; node_count];
+        self.acks.retain(|key, ids| {
+            ids.reverse();
+            ids.retain(|&id| {
+                queues.get_mut(id).is_some_and(|queued| {
+                    let statement = queued.ack.statement.clone();
+                    let later = kept[id.signer().index()].replace((*key, statement.clone()));
+                    later.is_none_or(|it| {
+                        it.0 != *key || it.1.incarnations != statement.incarnations
+                    })
+                })
+            });
+            ids.reverse();
+            !ids.is_empty()
+        });
+        self.vote_count = self.acks.values().map(Vec::len).sum();
+        self.pruning_threshold = (self.vote_count * 3 / 2).max(MIN_PRUNING_THRESHOLD * node_count);
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct VoteIndex {
+    /// These two are indexed by chain.
+    chains: Vec<ChainVotes>,
+    stored_heights: Vec<Height>,
+    /// The chains on which a recent ack may have completed a quorum.
+    candidates: BTreeSet<NodeId>,
+    quorum: usize,
+}
+
+impl VoteIndex {
+    pub(super) fn new(committee: &Committee) -> Self {
+        let node_count = committee.size();
+        let voters = vec![0; node_count.div_ceil(64)].into();
+        let buffers = vec![TipVotes::default(); count_stream_slots(node_count)].into();
+        Self {
+            chains: vec![ChainVotes { buffers, voters, ..ChainVotes::default() }; node_count],
+            stored_heights: vec![Height(0); node_count],
+            candidates: BTreeSet::new(),
+            quorum: committee.quorum(),
+        }
+    }
+
+    /// By chain, the highest height that is stored or certified.
+    pub(super) fn stored_heights(&self) -> &[Height] {
+        &self.stored_heights
+    }
+
+    pub(super) fn take_candidates(&mut self) -> BTreeSet<NodeId> {
+        std::mem::take(&mut self.candidates)
+    }
+
+    /// Makes every chain a candidate.
+    pub(super) fn reset_missing_counts(&mut self) {
+        self.chains.iter_mut().for_each(|votes| votes.missing_count = 0);
+        self.candidates.extend((0..self.chains.len() as u16).map(NodeId));
+    }
+
+    /// `ack` is in `queues` as `id`.
+    pub(super) fn insert_votes(&mut self, ack: &Ack, id: AckId, queues: &mut AckQueues) {
+        let (node_count, mut reports) = (self.chains.len(), ack.tips.iter_reports().peekable());
+        for ((votes, tip), index) in self.chains.iter_mut().zip(ack.tips.iter_tips()).zip(0..) {
+            let chain = NodeId(index);
+            let is_report = reports.next_if(|report| report.0 == chain).is_some();
+            if is_report || tip.height <= votes.certified_height {
+                continue;
+            }
+            votes.insert_vote(tip, id);
+            if votes.vote_count > votes.pruning_threshold {
+                votes.prune_votes(queues, node_count);
+            }
+            // A batch that is stored later adds its chain to the work list.
+            if tip.height <= self.stored_heights[chain.index()] {
+                votes.missing_count = votes.missing_count.saturating_sub(1);
+                votes.voter_count += usize::from(set_bit(&mut votes.voters, id.signer()));
+                if votes.may_have_quorum(self.quorum) {
+                    self.candidates.insert(chain);
+                }
+            }
+        }
+    }
+
+    /// Must run after each change of the chain of `sender`. Returns whether it may have a new quorum.
+    pub(super) fn update_chain(&mut self, sender: NodeId, state: &DurableState) -> bool {
+        let (chain, votes) = (state.get_chain(sender), &mut self.chains[sender.index()]);
+        let (certified_height, stored) =
+            (chain.certified_height(), Tip::from_header(chain.stored_header()));
+        self.stored_heights[sender.index()] = stored.height.max(certified_height);
+        if (votes.certified_height, votes.stored_digest) != (certified_height, stored.digest) {
+            (votes.certified_height, votes.stored_digest) = (certified_height, stored.digest);
+            while let Some(entry) =
+                votes.acks.first_entry().filter(|it| it.key().0 <= certified_height)
+            {
+                votes.vote_count -= entry.remove().len();
+            }
+            votes.count_voters(chain);
+        }
+        votes.may_have_quorum(self.quorum) && stored.height > certified_height
+    }
+
+    /// The q highest votes for stored batches of `sender`, highest first. If there are none without
+    /// exclusions, it tries without the acks of `excluded` (B8).
+    pub(super) fn find_quorum(
+        &mut self,
+        sender: NodeId,
+        excluded: &[NodeId],
+        queues: &mut AckQueues,
+        state: &DurableState,
+    ) -> Option<Vec<(Height, AckId)>> {
+        let (votes, quorum) = (&mut self.chains[sender.index()], self.quorum);
+        let list_stored =
+            || state.get_chain(sender).uncertified_batches().map(|it| it.header.tip());
+        for tip in list_stored().take(votes.buffers.len()) {
+            votes.flush_buffer(votes.get_buffer_index(tip.height));
+        }
+        let tips = Vec::from_iter(
+            list_stored().filter_map(|tip| Some((tip, votes.acks.get(&to_key(tip))?))),
+        );
+        let mut max_count = 0;
+        for excluded in list_exclusions(excluded) {
+            // B8: one sender incarnation. It never falls along a chain.
+            for group in tips.chunk_by(|low, high| low.0.incarnation == high.0.incarnation).rev() {
+                let selected = select_votes(group, excluded, queues, state);
+                if selected.len() == quorum {
+                    return Some(selected);
+                }
+                max_count = max_count.max(selected.len());
+            }
+        }
+        votes.missing_count = quorum - max_count;
+        None
+    }
+}
+
+/// Returns whether the bit of `node` was clear.
+#[inline]
+fn set_bit(words: &mut [u64], node: NodeId) -> bool {
+    let (word, bit) = (&mut words[node.index() / 64], 1 << (node.index() % 64));
+    std::mem::replace(word, *word | bit) & bit == 0
+}
+
+/// Each signer's highest vote for one of the ascending `tips`, in its newest ack that satisfies B8.
+/// Returns the q highest of those.
+fn select_votes(
+    tips: &[(Tip, &Vec<AckId>)],
+    excluded: &[NodeId],
+    queues: &mut AckQueues,
+    state: &DurableState,
+) -> Vec<(Height, AckId)> {
+    let (node_count, quorum) = (state.committee().size(), state.committee().quorum());
+    let (mut votes, mut has_voted) = (Vec::with_capacity(node_count), vec![false; node_count]);
+    for (tip, ids) in tips.iter().rev() {
+        let higher_count = votes.len();
+        for &id in ids.iter().rev() {
+            let has_voted = &mut has_voted[id.signer().index()];
+            if !*has_voted && queues.get_mut(id).is_some_and(|it| it.is_current(excluded, state)) {
+                *has_voted = true;
+                votes.push((tip.height, id));
+            }
+        }
+        if votes.len() >= quorum {
+            // The result does not depend on the order of arrival.
+            let last_index = quorum - higher_count - 1;
+            votes[higher_count..].select_nth_unstable_by_key(last_index, |(_, id)| id.signer());
+            votes.truncate(quorum);
+            break;
+        }
+    }
+    votes
+}
+
+/// Omits everything, because the model checker identifies a replica's state by this text, and this
+/// index changes no decision.
+impl fmt::Debug for VoteIndex {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("VoteIndex").finish_non_exhaustive()
+    }
+}
