@@ -9,6 +9,7 @@ mod connector;
 mod convert;
 mod dial;
 mod file;
+mod grpc_client;
 mod input_monitor;
 mod monitored_channel;
 mod profile;
@@ -22,10 +23,11 @@ pub use address::{InvalidAddress, validate_address, validate_socket_path};
 pub use cleartext::{CLEARTEXT_PROTOCOL, ClientStream, accept_cleartext};
 pub use codec::BoundedMessage;
 pub use committee_file::{CommitteeFile, CommitteeFileError, FirmEntry, NodeEntry};
-pub use connector::{CommitteeMetadata, ConnectError, Connector, GrpcClient, describe_error};
+pub use connector::{ConnectError, Connector, describe_error};
 pub use convert::{decode_cursor, decode_digest, decode_node_id, encode_cursor};
 pub use dial::race_addresses;
 pub use file::{FileError, load_toml, read_text, resolve_path, save_toml};
+pub use grpc_client::{CommitteeMetadata, GrpcClient, SubscribeResponses, check_status};
 pub use input_monitor::{InputMonitor, InputSample};
 pub use monitored_channel::MonitoredChannel;
 pub use profile::{NodeEndpoint, Profile};
@@ -33,7 +35,8 @@ pub use socket::{ReadAheadSocket, StreamSocket};
 pub use status_report::{ArchiveReport, BlockerReport, MemberReport, StatusReport};
 pub use transport::{
     COMMITTEE_DIGEST_KEY, EARLIEST_CURSOR_KEY, MAX_DEPENDENCY_TIMEOUT, MAX_HTTP2_FRAME_BYTES,
-    MAX_SUBJECT_PATTERNS, PROGRESS_REPORTS_KEY, STREAM_WINDOW_BYTES, get_max_request_bytes,
+    MAX_SUBJECT_PATTERNS, PREFIX_BYTES, PROGRESS_REPORTS_KEY, STREAM_WINDOW_BYTES,
+    get_max_request_bytes,
 };
 
 /// The code generated from `proto/rivenhall/v1`.

@@ -89,6 +89,26 @@ async fn run_that_contradicts_its_message_count_is_an_invalid_response() {
     }
 }
 
+/// The server's frames hold several small responses, and the stream's window splits a large one.
+#[tokio::test]
+async fn responses_are_decoded_wherever_their_frames_end() {
+    let mut firm = ScriptedFirm::start().await;
+    let mut subscriber = firm.client.subscribe(SubscribeOptions::default()).unwrap();
+    let call = firm.nodes[0].accept_subscribe().await;
+    let create_payload = |sequence| vec![sequence as u8; [0, 9, 40_000, 3 << 20][sequence % 4]];
+    for sequence in 1..=40 {
+        let mut response = create_response(2, &[sequence as u64], sequence as u64);
+        response.batches[0].messages[0].payload = create_payload(sequence).into();
+        call.send_response(response);
+    }
+    // Meanwhile the window closes.
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    for sequence in 1..=40 {
+        let message = run_with_timeout(subscriber.read_message()).await.unwrap();
+        assert!(*message.payload() == create_payload(sequence), "{}", message.id());
+    }
+}
+
 #[tokio::test]
 async fn cursor_of_a_message_covers_the_hidden_batches_before_it_in_its_response() {
     let mut firm = ScriptedFirm::start().await;
