@@ -2,7 +2,6 @@
 
 use std::error::Error;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,28 +9,19 @@ use std::{io, iter};
 
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
-use rivenhall_protocol::{Committee, NodeId};
+use rivenhall_protocol::Committee;
 use rustls::{CertificateError, ClientConfig};
-use tokio::io::AsyncBufReadExt;
-use tokio::net::{TcpStream, UnixStream, lookup_host};
+use tokio::time::Instant;
 use tokio_rustls::TlsConnector;
-use tokio_rustls::client::TlsStream;
 use tonic::Status;
 use tonic::transport::{Channel, Endpoint};
 
-use crate::cleartext::{CLEARTEXT_PROTOCOL, ClientStream, request_cleartext};
 use crate::input_monitor::{InputMonitor, KEEPALIVE_INTERVAL};
 use crate::monitored_channel::MonitoredChannel;
+use crate::node_dialer::{NodeAlert, NodeDialer};
 use crate::{
-    CommitteeFile, FileError, FirmEntry, GrpcClient, NodeEndpoint, Profile, ReadAheadSocket,
-    load_toml, race_addresses, tls,
+    CommitteeFile, FileError, FirmEntry, GrpcClient, NodeEndpoint, Profile, load_toml, tls,
 };
-
-/// Covers the TCP and TLS handshakes across continents with one retransmitted SYN.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// A caller may give up this early, and each of a host's addresses must have been tried by then.
-const SHORTEST_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A PING waits behind the connection's data, so it is the `SilenceTimer` that detects a dead node.
 const PING_TIMEOUT: Duration = Duration::from_secs(600);
@@ -61,6 +51,7 @@ pub struct Connector {
     profile: Arc<Profile>,
     /// The last credentials that were valid.
     tls: Arc<Mutex<Credentials>>,
+    dialer: Arc<NodeDialer>,
 }
 
 struct Credentials {
@@ -92,6 +83,12 @@ impl ConnectError {
     pub fn is_temporary(&self) -> bool {
         matches!(self, Self::Unreachable { .. })
     }
+
+    /// Whether the configuration looks wrong, but the server has not proved that it is the node. A
+    /// proxy that is restarting causes the same errors.
+    pub fn is_unauthenticated(&self) -> bool {
+        matches!(self, Self::NodeCertificateRejected { .. } | Self::WrongProtocol { .. })
+    }
 }
 
 impl Connector {
@@ -114,6 +111,7 @@ impl Connector {
             client_name,
             profile: profile.into(),
             tls,
+            dialer: NodeDialer::new().into(),
         })
     }
 
@@ -156,6 +154,12 @@ impl Connector {
         Ok(self.open_monitored_channel(endpoint).await?.channel)
     }
 
+    /// After calls that began at `start_time` have timed out, returns whether a slow lookup of a host
+    /// name may be the cause. If so, that lookup has ended.
+    pub async fn wait_for_slow_lookup(&self, start_time: Instant) -> bool {
+        self.dialer.wait_for_slow_lookup(start_time).await
+    }
+
     async fn open_monitored_channel(
         &self,
         endpoint: &NodeEndpoint,
@@ -164,7 +168,11 @@ impl Connector {
         let arguments = (self.clone(), endpoint.clone(), monitor.clone());
         let connector = tower::service_fn(move |_| {
             let (connector, endpoint, monitor) = arguments.clone();
-            open_stream(connector, endpoint, monitor)
+            async move {
+                let dialer = connector.dialer.clone();
+                let tls = tokio::task::spawn_blocking(move || connector.reload_tls()).await?;
+                dialer.open_stream(&tls, &endpoint, monitor).await.map(TokioIo::new)
+            }
         });
         // tonic would add its own TLS layer to an https endpoint, so only the origin has that scheme.
         let origin = format!("https://{}", tls::get_node_tls_name(endpoint.node));
@@ -208,11 +216,13 @@ impl Connector {
         endpoint: NodeEndpoint,
         error: &(dyn Error + 'static),
     ) -> ConnectError {
-        let tls_error = iterate_causes(error)
-            .find_map(|cause| cause.downcast_ref::<io::Error>()?.get_ref()?.downcast_ref());
+        let source = iterate_causes(error).find_map(|it| it.downcast_ref::<io::Error>()?.get_ref());
         let cause = iterate_causes(error).last().unwrap_or(error).to_string();
         let firm = self.firm.clone();
-        match tls_error {
+        match source.and_then(|it| it.downcast_ref()) {
+            _ if source.is_some_and(|it| it.is::<NodeAlert>()) => {
+                ConnectError::ClientCertificateRejected { endpoint, firm, cause }
+            }
             Some(rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol)) => {
                 ConnectError::WrongProtocol { endpoint }
             }
@@ -220,9 +230,6 @@ impl Connector {
             Some(rustls::Error::InvalidMessage(rustls::InvalidMessage::InvalidContentType)) => {
                 let cause = "the response is not TLS; use the node's listen.grpc port".to_owned();
                 ConnectError::Unreachable { endpoint, cause }
-            }
-            Some(rustls::Error::AlertReceived(_)) => {
-                ConnectError::ClientCertificateRejected { endpoint, firm, cause }
             }
             // The client's configuration is right, and the firm's other nodes may be usable.
             Some(rustls::Error::InvalidCertificate(
@@ -297,54 +304,4 @@ fn load_tls(profile: &Profile, firm: &FirmEntry) -> Result<TlsConnector, FileErr
         })?;
     config.alpn_protocols = vec![b"h2".to_vec()];
     Ok(Arc::new(config).into())
-}
-
-async fn open_stream(
-    connector: Connector,
-    endpoint: NodeEndpoint,
-    monitor: InputMonitor,
-) -> io::Result<TokioIo<Box<dyn ClientStream>>> {
-    let handshake = async {
-        let tls = tokio::task::spawn_blocking(move || connector.reload_tls()).await?;
-        if let Some(path) = endpoint.get_socket_path() {
-            let mut socket = connect_path(&tls, endpoint.node, path).await?;
-            socket.start_silence_timer(monitor);
-            return Ok(TokioIo::new(Box::new(socket) as Box<dyn ClientStream>));
-        }
-        let addresses = lookup_host(&endpoint.address).await?.collect();
-        let connect = |address| connect_address(&tls, endpoint.node, address);
-        let mut stream = race_addresses(addresses, SHORTEST_CALL_TIMEOUT, connect).await?;
-        stream.get_mut().0.start_silence_timer(monitor);
-        Ok(TokioIo::new(Box::new(stream) as _))
-    };
-    tokio::time::timeout(CONNECT_TIMEOUT, handshake).await.unwrap_or_else(|_| {
-        Err(io::Error::other(format!("the handshake timed out after {CONNECT_TIMEOUT:?}")))
-    })
-}
-
-async fn connect_path(
-    connector: &TlsConnector,
-    node: NodeId,
-    path: &Path,
-) -> io::Result<ReadAheadSocket<UnixStream>> {
-    let socket = ReadAheadSocket::new(UnixStream::connect(path).await?);
-    let connector = connector.with_alpn(vec![CLEARTEXT_PROTOCOL.to_vec()]);
-    request_cleartext(connector.connect(tls::get_node_server_name(node), socket).await?).await
-}
-
-async fn connect_address(
-    connector: &TlsConnector,
-    node: NodeId,
-    address: SocketAddr,
-) -> io::Result<TlsStream<ReadAheadSocket>> {
-    let socket = TcpStream::connect(address).await?;
-    socket.set_nodelay(true)?;
-    let socket = ReadAheadSocket::new(socket);
-    let mut stream = connector.connect(tls::get_node_server_name(node), socket).await?;
-    // In TLS 1.3 the client's handshake ends before the server checks the client certificate.
-    // Wait for the server's HTTP/2 settings, so that a rejection is reported with its alert.
-    if stream.fill_buf().await?.is_empty() {
-        return Err(io::ErrorKind::ConnectionAborted.into());
-    }
-    Ok(stream)
 }

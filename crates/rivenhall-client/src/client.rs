@@ -11,10 +11,11 @@ use rivenhall_protocol::{
     CertificateVerifier, Committee, Cursor, EquivocationProof, MessageCertificate, MessageId,
     NodeId, ProducerName,
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 use tonic::{Response, Status};
 
 use crate::observed::ObservedCursor;
+use crate::pool::{ConnectionPool, Role};
 use crate::selector::{NodeSelector, compute_deadline};
 use crate::{Error, NodeStatus, Producer, ProducerOptions, SubscribeOptions, Subscriber};
 
@@ -26,8 +27,9 @@ use crate::{Error, NodeStatus, Producer, ProducerOptions, SubscribeOptions, Subs
 pub struct Client {
     pub(crate) connector: Arc<Connector>,
     pub(crate) observed: ObservedCursor,
-    /// For unary calls. Each producer and subscriber has its own connections.
-    selector: Arc<Mutex<NodeSelector>>,
+    pool: Arc<ConnectionPool>,
+    /// The node that responded to the last unary call, at which the next call or stream starts.
+    first_node: Arc<Mutex<NodeId>>,
 }
 
 impl Client {
@@ -37,8 +39,9 @@ impl Client {
     pub async fn connect(profile_path: impl AsRef<Path>) -> Result<Self, Error> {
         let connector = Connector::load(profile_path).map_err(Arc::new).map_err(Error::Profile)?;
         let connector = Arc::new(connector);
-        let selector = Arc::new(Mutex::new(NodeSelector::new(connector.clone(), None)?));
-        let client = Self { connector, observed: ObservedCursor::default(), selector };
+        let pool = ConnectionPool::new(connector.clone());
+        let first_node = Mutex::new(connector.endpoints()[0].node).into();
+        let client = Self { connector, observed: ObservedCursor::default(), pool, first_node };
         match client.call_any_node(Duration::ZERO, request_availability).await {
             Err(error) if !error.is_temporary() => Err(error),
             _ => Ok(client),
@@ -107,7 +110,7 @@ impl Client {
             // A node sends only PING responses while it searches its archive. The error of a node
             // that lacks the message takes precedence over that timeout.
             Err(Error::Unavailable(_) | Error::NotFound(_)) => {
-                let mut selector = self.create_selector(None)?;
+                let mut selector = self.create_selector(Role::Subscriber, None)?;
                 let response = selector.call_with_max_timeout(&request_certificate).await?;
                 (selector.endpoint().node, response)
             }
@@ -132,16 +135,19 @@ impl Client {
             .map_err(|cause| Error::new_invalid_response(source, cause))
     }
 
+    /// It starts at `preferred_node`, or else at the node that responded last.
     pub(crate) fn create_selector(
         &self,
+        role: Role,
         preferred_node: Option<NodeId>,
     ) -> Result<NodeSelector, Error> {
-        Ok(self.selector.lock().split_off(preferred_node)?)
+        let node = preferred_node.unwrap_or_else(|| *self.first_node.lock());
+        Ok(NodeSelector::new(self.pool.clone(), role, node)?)
     }
 
     /// One selector per node of the profile, each with that node selected.
     pub(crate) fn select_each_node(&self) -> Vec<NodeSelector> {
-        let select_node = |node| NodeSelector::new(self.connector.clone(), Some(node));
+        let select_node = |node| self.create_selector(Role::Unary, Some(node));
         let selectors: Result<_, _> = self.node_ids().into_iter().map(select_node).collect();
         selectors.expect("the profile has an endpoint for each of its nodes")
     }
@@ -150,23 +156,46 @@ impl Client {
         &self,
         call: impl Fn(GrpcClient) -> F,
     ) -> Vec<(NodeId, Result<T, Error>)> {
-        let call = &call;
-        join_all(self.select_each_node().into_iter().map(|mut selector| async move {
-            (selector.endpoint().node, selector.call_without_failover(call).await)
-        }))
-        .await
+        self.call_selected_nodes(self.select_each_node(), call).await
     }
 
+    /// Calls the node of each selector once, or twice if a slow lookup has made all calls fail.
+    pub(crate) async fn call_selected_nodes<T, F: Future<Output = Result<Response<T>, Status>>>(
+        &self,
+        mut selectors: Vec<NodeSelector>,
+        call: impl Fn(GrpcClient) -> F,
+    ) -> Vec<(NodeId, Result<T, Error>)> {
+        let (call, mut start_time) = (&call, Some(Instant::now()));
+        loop {
+            let calls = selectors.iter_mut().map(|selector| async move {
+                (selector.endpoint().node, selector.call_without_failover(call).await)
+            });
+            let results = join_all(calls).await;
+            let has_failed = results.iter().all(|it| it.1.as_ref().is_err_and(Error::is_temporary));
+            match start_time.take().filter(|_| has_failed) {
+                Some(time) if self.connector.wait_for_slow_lookup(time).await => {}
+                _ => return results,
+            }
+        }
+    }
+
+    /// Like [`NodeSelector::call_any_node`], which is repeated once if a slow lookup has made it fail.
     async fn call_any_node<T, F: Future<Output = Result<Response<T>, Status>>>(
         &self,
         timeout: Duration,
         call: impl Fn(GrpcClient) -> F,
     ) -> Result<(NodeId, T), Error> {
-        // A copy, so that concurrent calls do not wait for each other.
-        let mut selector = self.selector.lock().clone();
-        let result = selector.call_any_node(compute_deadline(Instant::now(), timeout), &call).await;
+        let (mut selector, start_time) = (self.create_selector(Role::Unary, None)?, Instant::now());
+        let deadline = compute_deadline(start_time, timeout);
+        let mut result = selector.call_any_node(deadline, &call).await;
+        if result.as_ref().is_err_and(Error::is_temporary)
+            && timeout_at(deadline, self.connector.wait_for_slow_lookup(start_time)).await
+                == Ok(true)
+        {
+            result = selector.call_any_node(deadline, &call).await;
+        }
         let node = selector.endpoint().node;
-        *self.selector.lock() = selector;
+        *self.first_node.lock() = node;
         Ok((node, result?))
     }
 }

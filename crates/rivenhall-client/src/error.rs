@@ -47,7 +47,9 @@ impl Error {
     }
 
     pub(crate) fn from_connect_error(error: ConnectError) -> Self {
-        let create_error = if error.is_temporary() { Self::Unavailable } else { Self::Rejected };
+        // `NodeSelector::call_any_node` decides whether an unauthenticated error is final.
+        let is_temporary = error.is_temporary() || error.is_unauthenticated();
+        let create_error = if is_temporary { Self::Unavailable } else { Self::Rejected };
         create_error(error.to_string())
     }
 

@@ -33,22 +33,24 @@ impl Client {
         Err(Error::Unavailable(format!("no node is reachable and current: {}", errors.join("; "))))
     }
 
-    /// Requests the status of every node but `excluded_node` once per `interval`, until one of them
-    /// is ready and passes `is_usable`.
+    /// After `delay`, requests the status of every node but `excluded_node` once per `interval`, until
+    /// one of them is ready and passes `is_usable`.
     pub(crate) async fn wait_for_ready_node(
         &self,
         excluded_node: NodeId,
+        delay: Duration,
         interval: Duration,
         is_usable: impl Fn(&NodeStatus) -> bool,
     ) -> NodeId {
         let is_usable = &is_usable;
         let poll_node = |mut selector: NodeSelector| async move {
+            sleep(delay).await;
             loop {
-                sleep(interval.max(POLL_INTERVAL)).await;
-                let status = selector.call_without_failover(&request_availability).await;
-                if status.is_ok_and(|status| status.ready && is_usable(&status)) {
+                let status = selector.poll_availability(POLL_INTERVAL).await;
+                if status.is_some_and(|status| status.ready && is_usable(&status)) {
                     return selector.endpoint().node;
                 }
+                sleep(interval.max(POLL_INTERVAL)).await;
             }
         };
         let mut selectors = self.select_each_node();

@@ -24,6 +24,7 @@ mod error;
 mod freshness;
 mod observed;
 mod outcome;
+mod pool;
 mod producer;
 mod publication;
 mod retention;

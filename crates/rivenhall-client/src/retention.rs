@@ -1,7 +1,6 @@
 //! An operator's decisions about who holds retention. Each applies to every node of the profile,
 //! tries each once, and returns one result per node.
 
-use futures::future::join_all;
 use rivenhall_api::GrpcClient;
 use rivenhall_api::proto::set_abandoned_request::Holder;
 use rivenhall_api::proto::{SetAbandonedRequest, SetAbandonedResponse};
@@ -42,12 +41,7 @@ impl Client {
             let request = SetAbandonedRequest { holder: Some(holder.clone()), abandoned };
             async move { connection.set_abandoned(request).await }
         };
-        join_all(selectors.into_iter().map(|mut selector| async move {
-            (
-                selector.endpoint().node,
-                selector.call_without_failover(call).await.map(convert_response),
-            )
-        }))
-        .await
+        let results = self.call_selected_nodes(selectors, call).await.into_iter();
+        results.map(|(node, result)| (node, result.map(convert_response))).collect()
     }
 }

@@ -1,16 +1,18 @@
-//! Chooses which of the profile's nodes gets a call, and owns the connections to them.
+//! Chooses which of the profile's nodes gets a call, and for how long.
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rivenhall_api::{Connector, GrpcClient, InputMonitor, NodeEndpoint};
+use rivenhall_api::{GrpcClient, InputMonitor, NodeEndpoint};
 use rivenhall_protocol::{InvalidInput, NodeId};
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tonic::{Response, Status};
 
-use crate::Error;
+use crate::client::request_availability;
+use crate::pool::{Connection, ConnectionPool, LazyConnection, Role};
+use crate::{Error, NodeStatus};
 
 /// A paused process still accepts TCP connections, so only a timeout skips it. This one covers the
 /// four round trips of connecting and calling between any two continents, twice. For a stream it
@@ -30,68 +32,67 @@ const MAX_BACKOFF: Duration = Duration::from_millis(250);
 /// The monitor of the connection on which a selector made its last call.
 pub(crate) type ActiveInput = Arc<Mutex<InputMonitor>>;
 
-#[derive(Clone)]
 pub(crate) struct NodeSelector {
     pub(crate) active_input: ActiveInput,
-    connector: Arc<Connector>,
+    pool: Arc<ConnectionPool>,
+    role: Role,
     /// In the order of the profile's endpoints.
     nodes: Vec<NodeState>,
     selected_index: usize,
-    /// Whether the input of its connections can only be for its own calls.
-    is_exclusive: bool,
 }
 
 #[derive(Clone)]
 struct NodeState {
-    connection: Option<(GrpcClient, InputMonitor)>,
+    /// Assigned by the first call.
+    connection: Option<Arc<LazyConnection>>,
     max_call_timeout: Duration,
     /// The earliest time for the next call.
     retry_time: Instant,
+    /// Whether the last call failed with an error that `ConnectError::is_unauthenticated`.
+    was_unauthenticated: bool,
 }
 
 impl NodeSelector {
-    /// Selects `preferred_node`, or else the profile's first node.
+    /// Selects `node` first.
     pub(crate) fn new(
-        connector: Arc<Connector>,
-        preferred_node: Option<NodeId>,
+        pool: Arc<ConnectionPool>,
+        role: Role,
+        node: NodeId,
     ) -> Result<Self, InvalidInput> {
-        let endpoints = connector.endpoints();
-        let find_index = |node| {
-            let rule = "the profile has no endpoint for this node";
-            (endpoints.iter().position(|endpoint| endpoint.node == node))
-                .ok_or_else(|| InvalidInput::new("preferred_node", node, rule))
-        };
-        let selected_index = preferred_node.map_or(Ok(0), find_index)?;
+        let endpoints = pool.connector.endpoints();
+        let selected_index = endpoints.iter().position(|it| it.node == node).ok_or_else(|| {
+            InvalidInput::new("preferred_node", node, "the profile has no endpoint for this node")
+        })?;
         let state = NodeState {
             connection: None,
             max_call_timeout: CALL_TIMEOUT,
             retry_time: Instant::now(),
+            was_unauthenticated: false,
         };
-        Ok(Self {
+        let mut selector = Self {
             active_input: Mutex::new(InputMonitor::new(0)).into(),
             nodes: vec![state; endpoints.len()],
             selected_index,
-            connector,
-            is_exclusive: false,
-        })
-    }
-
-    /// Returns a selector for a new producer or subscriber. It starts at `preferred_node`, or else at
-    /// the node that responded last, and takes over the connection to it, which saves a handshake.
-    pub(crate) fn split_off(
-        &mut self,
-        preferred_node: Option<NodeId>,
-    ) -> Result<Self, InvalidInput> {
-        let node = preferred_node.unwrap_or(self.endpoint().node);
-        let mut selector = Self::new(self.connector.clone(), Some(node))?;
-        let index = selector.selected_index;
-        selector.nodes[index].connection = self.nodes[index].connection.take();
-        Ok(Self { is_exclusive: true, ..selector })
+            pool,
+            role,
+        };
+        if role != Role::Unary {
+            // A stream takes over the client's connection before that is closed as idle.
+            selector.get_connection();
+        }
+        Ok(selector)
     }
 
     /// The selected node: after a successful call, the one that responded.
     pub(crate) fn endpoint(&self) -> &NodeEndpoint {
-        &self.connector.endpoints()[self.selected_index]
+        &self.pool.connector.endpoints()[self.selected_index]
+    }
+
+    /// The connection to the selected node.
+    pub(crate) fn get_connection(&mut self) -> &Arc<LazyConnection> {
+        let Self { pool, role, nodes, selected_index, .. } = self;
+        let connection = &mut nodes[*selected_index].connection;
+        connection.get_or_insert_with(|| pool.assign_connection(*selected_index, *role))
     }
 
     pub(crate) fn get_input_monitor(&self) -> InputMonitor {
@@ -102,21 +103,38 @@ impl NodeSelector {
         self.nodes.len()
     }
 
-    /// Selects the next node. The current one gets no call before `retry_delay` has passed.
-    pub(crate) fn skip_node(&mut self, retry_delay: Duration) {
+    /// The selected node gets no call before `retry_delay` has passed.
+    pub(crate) fn delay_node(&mut self, retry_delay: Duration) {
         self.nodes[self.selected_index].retry_time = Instant::now() + retry_delay.max(MIN_BACKOFF);
+    }
+
+    /// Like [`Self::delay_node`], and selects the next node.
+    pub(crate) fn skip_node(&mut self, retry_delay: Duration) {
+        self.delay_node(retry_delay);
+        self.select_next_node();
+    }
+
+    pub(crate) fn select_next_node(&mut self) {
         self.selected_index = (self.selected_index + 1) % self.nodes.len();
     }
 
-    /// Closes the connection to the selected node, which discards the responses in its buffers.
+    /// Closes the connection to the selected node, which discards the responses in its buffers,
+    /// unless it has other users.
     pub(crate) fn close_connection(&mut self) {
-        self.nodes[self.selected_index].connection = None;
+        Some(self.get_connection()).filter(|it| !it.is_shared()).inspect(|it| it.close());
     }
 
     /// `node` must be in the profile.
     pub(crate) fn select_node(&mut self, node: NodeId) {
-        let index = self.connector.endpoints().iter().position(|endpoint| endpoint.node == node);
+        let index = self.pool.connector.endpoints().iter().position(|it| it.node == node);
         self.selected_index = index.expect("the profile has an endpoint for the node");
+    }
+
+    /// Returns the selected node's availability of at most `max_age` ago, unless that call failed.
+    pub(crate) async fn poll_availability(&mut self, max_age: Duration) -> Option<Arc<NodeStatus>> {
+        let connection = self.get_connection().clone();
+        let request = async { self.call_without_failover(&request_availability).await.ok() };
+        connection.share_status(max_age, request).await
     }
 
     /// Repeats [`Self::call_any_node`] while all errors are temporary, until `deadline`.
@@ -152,7 +170,10 @@ impl NodeSelector {
             }
             self.skip_node(Duration::ZERO);
         }
-        // A wrong certificate must be reported also while another node of the firm is down. Data
+        if !self.pool.has_connected() && self.nodes.iter().all(|node| node.was_unauthenticated) {
+            return Err(Error::Rejected(errors[0].to_string()));
+        }
+        // A node's rejection must be reported also while another node of the firm is down. Data
         // that one node has deleted may still be on the node that is down.
         let has_unreachable_node = errors.iter().any(Error::is_temporary);
         let is_final = |error: &&Error| match error {
@@ -196,8 +217,10 @@ impl NodeSelector {
         untried_count: u32,
         call: &impl Fn(GrpcClient) -> F,
     ) -> Result<T, Error> {
-        let endpoint = &self.connector.endpoints()[self.selected_index];
+        self.get_connection();
+        let endpoint = &self.pool.connector.endpoints()[self.selected_index];
         let node = &mut self.nodes[self.selected_index];
+        let lazy_connection = node.connection.as_ref().expect("it has just been assigned");
         if Instant::now() < node.retry_time {
             sleep_until(deadline.min(node.retry_time)).await;
         }
@@ -205,29 +228,29 @@ impl NodeSelector {
         let call_timeout = share.clamp(MIN_CALL_TIMEOUT, node.max_call_timeout);
         let mut call_deadline = Instant::now() + call_timeout;
         let create_timeout_error = || Error::new_unresponsive(endpoint, call_timeout);
-        let (connection, input) = match node.connection.clone() {
-            Some(connection) => connection,
-            None => timeout_at(call_deadline, self.connector.connect_with_monitor(endpoint))
-                .await
-                .map_err(|_| create_timeout_error())?
-                .map_err(Error::from_connect_error)?,
-        };
-        // A timeout keeps the connection, since a handshake adds to the load of a slow node.
-        node.connection = Some((connection.clone(), input.clone()));
+        let attempt = lazy_connection.connect();
+        let result = timeout_at(call_deadline, attempt.clone()).await;
+        node.was_unauthenticated = matches!(&result, Ok(Err(error)) if error.is_unauthenticated());
+        let Connection { client, input } =
+            result.map_err(|_| create_timeout_error())?.map_err(Error::from_connect_error)?;
         *self.active_input.lock() = input.clone();
-        let mut response = pin!(call(connection));
+        // Whether the connection's input can only be for this call.
+        let is_exclusive = self.role != Role::Unary && !lazy_connection.is_shared();
+        let mut response = pin!(call(client));
         loop {
             let start = input.take_sample();
             if let Ok(result) = timeout_at(call_deadline, &mut response).await {
                 node.max_call_timeout = CALL_TIMEOUT;
-                node.connection.take_if(|_| result.is_err());
+                // A timeout keeps the connection, since a handshake adds to the load of a slow node.
+                if result.is_err() {
+                    lazy_connection.discard_attempt(&attempt);
+                }
                 return result
                     .map(Response::into_inner)
                     .map_err(|status| Error::from_status(endpoint, &status));
             }
-            if !(input.has_transfer_since(start) && (self.is_exclusive || call_deadline < deadline))
-            {
-                if self.is_exclusive {
+            if !(input.has_transfer_since(start) && (is_exclusive || call_deadline < deadline)) {
+                if self.role != Role::Unary {
                     node.max_call_timeout =
                         (2 * call_timeout).clamp(CALL_TIMEOUT, MAX_CALL_TIMEOUT);
                 }
@@ -251,21 +274,22 @@ mod tests {
     use rivenhall_node::testing::{Cluster, wait_until};
 
     use super::*;
-    use crate::client::request_availability;
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn timeout_keeps_the_connection_and_an_error_drops_it() {
         let mut cluster = Cluster::generate();
         cluster.start_node(0).await;
-        let mut selector = NodeSelector::new(cluster.load_connector(0).into(), None).unwrap();
+        let pool = ConnectionPool::new(cluster.load_connector(0).into());
+        let mut selector = NodeSelector::new(pool, Role::Unary, NodeId(0)).unwrap();
         wait_until(async || selector.call_without_failover(&request_availability).await.is_ok())
             .await;
 
+        let attempt = selector.get_connection().connect();
         let stalled_call = |_| pending::<Result<Response<()>, Status>>();
         selector.call_any_node(Instant::now(), &stalled_call).await.unwrap_err();
-        assert!(selector.nodes[0].connection.is_some());
+        assert!(selector.get_connection().connect().ptr_eq(&attempt));
         let failing_call = |_| ready(Err::<Response<()>, _>(Status::unavailable("reset")));
         selector.call_any_node(Instant::now(), &failing_call).await.unwrap_err();
-        assert!(selector.nodes[0].connection.is_none());
+        assert!(!selector.get_connection().connect().ptr_eq(&attempt));
     }
 }

@@ -1,29 +1,31 @@
 //! One Publish stream to one node: sends the window from its start, and checks the responses.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use rivenhall_api::{
-    GrpcClient, InputMonitor, InputSample, NodeEndpoint, PROGRESS_REPORTS_KEY, proto,
+    GrpcClient, InputMonitor, NodeEndpoint, PROGRESS_REPORTS_KEY, ReportScope, proto,
 };
-use rivenhall_protocol::{CertificateVerifier, Cursor, NodeId, ProducerName, Receipt};
+use rivenhall_protocol::{CertificateVerifier, Cursor, ProducerName, Receipt};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::metadata::MetadataValue;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::Shared;
-use super::retry::Progress;
-use crate::client::{request_availability, verify_certificate};
+use super::pacer::RequestPacer;
+use super::probe::{Diagnosis, NodeProbe};
+use super::retry::{Progress, count_recent_stalls};
+use crate::client::verify_certificate;
 use crate::error::require_response;
+use crate::pool::LazyConnection;
 use crate::selector::{MIN_CALL_TIMEOUT, compute_deadline};
 use crate::{Certified, Error};
 
-/// A node that sends no receipt for this part of the failover timeout is probed, and has as long
-/// again to respond. By default that is 500 ms, more than any round trip.
-const PROBE_TIMEOUT_DIVISOR: u32 = 6;
+/// A probe gets a sixth of the failover timeout, and so as much more time as the last receipt was late.
+const LATENESS_FACTOR: u32 = 6;
 
 /// A stream that the node has accepted. Nothing is sent before that, so a node that is paused or
 /// belongs to another committee cannot make an outcome unknown.
@@ -34,12 +36,17 @@ pub(super) struct PublishStream {
 }
 
 impl PublishStream {
-    pub(super) async fn open(mut connection: GrpcClient) -> Result<Response<Self>, Status> {
+    pub(super) async fn open(
+        mut connection: GrpcClient,
+        report_scope: ReportScope,
+    ) -> Result<Response<Self>, Status> {
         // With one slot, messages accumulate in the window while the connection is busy, and then
         // leave in one request. That batches under load without any timer.
         let (requests, receiver) = mpsc::channel(1);
         let mut request = Request::new(ReceiverStream::new(receiver));
-        request.metadata_mut().insert(PROGRESS_REPORTS_KEY, MetadataValue::from_static("1"));
+        request
+            .metadata_mut()
+            .insert(PROGRESS_REPORTS_KEY, MetadataValue::from_static(report_scope.to_metadata()));
         let response = connection.publish(request).await?;
         Ok(response.map(|responses| Self { connection, requests, responses }))
     }
@@ -52,13 +59,18 @@ pub(super) enum AttemptEnd {
     Refused(proto::Refusal),
     /// No receipt arrived for this long.
     Stalled(Duration),
+    /// The same, although the node has certified other messages.
+    Queued(Duration),
     Failed(Error),
 }
 
 pub(super) struct Attempt<'a> {
     pub(super) shared: &'a Shared,
     pub(super) endpoint: &'a NodeEndpoint,
+    pub(super) connection: &'a Arc<LazyConnection>,
     pub(super) input: &'a InputMonitor,
+    pub(super) pacer: &'a mut RequestPacer,
+    pub(super) stall_debt_time: Instant,
     pub(super) node_count: usize,
     pub(super) progress: &'a mut Progress,
 }
@@ -81,35 +93,36 @@ impl Attempt<'_> {
     pub(super) async fn run(mut self, stream: PublishStream) -> AttemptEnd {
         let end = self.exchange_messages(stream).await.unwrap_or_else(AttemptEnd::Failed);
         self.shared.window.lock().end_attempt();
+        self.pacer.end_stream();
         end
     }
 
     async fn exchange_messages(&mut self, stream: PublishStream) -> Result<AttemptEnd, Error> {
-        let PublishStream { connection, requests, mut responses } = stream;
+        let PublishStream { connection: client, requests, mut responses } = stream;
         let start_time = Instant::now();
         let name = self.shared.window.lock().name().clone();
         let (mut refusal, mut unconfirmed) = (None, None);
-        let (shared, node, input) = (self.shared, self.endpoint.node, self.input);
+        let Self { shared, connection, input, .. } = *self;
         // The failover timeout starts again while a request or a response is crossing the link.
         let mut last_transfer = input.take_sample();
         // So does the producer's timeout, but only for this attempt, so that retries are bounded.
-        // The responses to probes must not extend it.
-        let (mut extension_time, last_probe) = (self.progress.time, Mutex::new(last_transfer));
+        // The responses to probes and to other producers must not extend it.
+        let mut extension_time = self.progress.time;
         // The probes of a dependency timeout add up to a transfer, so they must not restart that.
         let mut may_await_dependency = true;
-        let create_probe = |failover_timeout| {
-            wait_until_unusable(
-                shared,
-                node,
-                &connection,
-                input,
-                &last_probe,
-                failover_timeout / PROBE_TIMEOUT_DIVISOR,
-            )
+        let node_probe = NodeProbe {
+            shared,
+            node: self.endpoint.node,
+            client,
+            connection,
+            input,
+            last_sample: last_transfer.into(),
+            queue_time: start_time.into(),
         };
+        let create_probe = |failover_timeout| node_probe.wait_until_unusable(failover_timeout);
         let mut probe = pin!(create_probe(self.compute_failover_timeout()));
         loop {
-            let (is_idle, can_send) = {
+            let (is_idle, can_send, is_request_small) = {
                 let window = self.shared.window.lock();
                 if *window.name() != name || (window.is_closed && window.is_empty()) {
                     return Ok(AttemptEnd::Idle);
@@ -118,25 +131,38 @@ impl Attempt<'_> {
                 if let Some(refusal) = refusal.take_if(|_| window.in_flight_count() == 0) {
                     return Ok(AttemptEnd::Refused(refusal));
                 }
-                (window.is_empty(), refusal.is_none() && window.can_send())
+                let can_send = refusal.is_none() && window.can_send();
+                (window.is_empty(), can_send, can_send && window.is_request_small())
             };
+            let send_time =
+                is_request_small.then(|| self.pacer.get_delayed_time(Instant::now())).flatten();
+            let can_send = can_send && send_time.is_none();
             let wait_start_time = last_transfer.time.max(self.progress.time);
-            let deadline = self.compute_stall_deadline(
-                start_time,
-                wait_start_time,
-                extension_time,
-                may_await_dependency,
-            );
+            let compute_deadline = |attempt: &Self| {
+                attempt.compute_stall_deadline(
+                    start_time,
+                    wait_start_time.max(*node_probe.queue_time.lock()),
+                    extension_time,
+                    may_await_dependency,
+                )
+            };
+            let deadline = compute_deadline(self);
             let event = tokio::select! {
                 biased;
                 item = responses.message() => Event::Response(require_response(self.endpoint, item)),
                 Ok(permit) = requests.reserve(), if can_send => Event::Writable(permit),
                 () = self.shared.changed.notified(), if !can_send => Event::WindowChanged,
-                () = sleep_until(deadline), if !is_idle => Event::Timeout,
-                () = &mut probe, if !is_idle && self.node_count > 1 => {
-                    return Ok(AttemptEnd::Stalled(wait_start_time.elapsed()));
+                () = sleep_until(send_time.map_or(deadline, |it| it.min(deadline))), if !is_idle => Event::Timeout,
+                diagnosis = &mut probe, if !is_idle && self.node_count > 1 => {
+                    return Ok(match diagnosis {
+                        Diagnosis::Stalled => AttemptEnd::Stalled(wait_start_time.elapsed()),
+                        Diagnosis::Queued => AttemptEnd::Queued(wait_start_time.elapsed()),
+                    });
                 }
             };
+            // The probe may have moved it.
+            let is_overdue =
+                !is_idle && deadline <= Instant::now() && compute_deadline(self) <= Instant::now();
             if is_idle {
                 *self.progress = Progress::new();
                 last_transfer = input.take_sample();
@@ -144,6 +170,9 @@ impl Attempt<'_> {
             match event {
                 Event::Response(Err(_)) if is_idle => return Ok(AttemptEnd::Idle),
                 Event::Response(response) => {
+                    if connection.is_shared() {
+                        input.record_progress();
+                    }
                     if response.as_ref().is_ok_and(|response| response.result.is_none()) {
                         extension_time = Instant::now();
                     }
@@ -152,22 +181,31 @@ impl Attempt<'_> {
                     (last_transfer, may_await_dependency) = (input.take_sample(), true);
                 }
                 // Checked on every event, so that constant publishing cannot starve the timer.
-                _ if !is_idle && deadline <= Instant::now() => {
-                    if !input.has_transfer_since(last_transfer) {
+                _ if is_overdue => {
+                    // On a shared connection, other producers' responses may be all that arrives.
+                    let is_shared = connection.is_shared();
+                    let is_late =
+                        is_shared && self.progress.time.elapsed() >= shared.options.timeout / 2;
+                    if is_late || !input.has_transfer_since(last_transfer) {
                         return Ok(AttemptEnd::Stalled(
                             start_time.max(self.progress.time).elapsed(),
                         ));
                     }
-                    let probe_sample = *last_probe.lock();
-                    let is_transfer_proven = probe_sample.time <= last_transfer.time
-                        || input.has_transfer_since(probe_sample);
+                    let probe_sample = *node_probe.last_sample.lock();
+                    let is_transfer_proven = !is_shared
+                        && (probe_sample.time <= last_transfer.time
+                            || input.has_transfer_since(probe_sample));
                     if is_transfer_proven {
                         extension_time = Instant::now();
                     }
                     (last_transfer, may_await_dependency) =
                         (input.take_sample(), is_transfer_proven);
                 }
-                Event::Writable(permit) => permit.send(self.build_request(&mut unconfirmed)),
+                Event::Writable(permit) => {
+                    let request = self.build_request(&mut unconfirmed);
+                    self.pacer.handle_request(request.first_producer_sequence, Instant::now());
+                    permit.send(request);
+                }
                 Event::WindowChanged | Event::Timeout => {}
             }
         }
@@ -195,10 +233,17 @@ impl Attempt<'_> {
         }
     }
 
-    /// Doubling keeps a slow cluster from being sent every message once per node.
+    /// Doubling keeps a slow cluster from being sent every message once per node. A node whose
+    /// receipts were late also answers probes late, and gets fewer of them.
     fn compute_failover_timeout(&self) -> Duration {
+        let options = &self.shared.options;
+        let timeout = options.compute_failover_timeout(self.node_count);
+        let extension = (LATENESS_FACTOR * self.pacer.get_lateness())
+            .max(timeout.saturating_mul(count_recent_stalls(self.stall_debt_time)))
+            .min(timeout.saturating_mul(3))
+            .min((options.timeout / 2).saturating_sub(timeout));
         let factor = 2_u32.saturating_pow(self.progress.stall_count);
-        self.shared.options.compute_failover_timeout(self.node_count).saturating_mul(factor)
+        timeout.saturating_add(extension).max(timeout.saturating_mul(factor))
     }
 
     fn compute_stall_deadline(
@@ -246,7 +291,9 @@ impl Attempt<'_> {
                 }) {
                     observed.extend(sent.cursor.entries());
                 }
-                self.shared.window.lock().handle_receipts(results);
+                let mut window = self.shared.window.lock();
+                window.handle_receipts(results);
+                self.pacer.handle_receipts(window.first_sequence(), Instant::now());
                 *self.progress = Progress::new();
             }
             Some(Refused(refusal)) => {
@@ -324,32 +371,5 @@ impl Attempt<'_> {
         });
         (verification.await.map_err(|_| Error::Shutdown)?)
             .map_err(|cause| Error::new_invalid_response(self.endpoint.node, cause))
-    }
-}
-
-/// Tells a paused, unreachable or stale node from a slow cluster, where no other node would help.
-async fn wait_until_unusable(
-    shared: &Shared,
-    node: NodeId,
-    connection: &GrpcClient,
-    input: &InputMonitor,
-    last_probe: &Mutex<InputSample>,
-    probe_timeout: Duration,
-) {
-    loop {
-        sleep(probe_timeout).await;
-        let status = tokio::select! {
-            biased;
-            status = request_availability(connection.clone()) => status,
-            () = input.wait_for_stall(probe_timeout) => return,
-        };
-        *last_probe.lock() = input.take_sample();
-        // Leaving before the node can refuse a missing dependency would make the outcome unknown.
-        if status.is_ok_and(|it| !it.get_ref().current) && !shared.has_unproven_dependency() {
-            let search = shared.client.wait_for_ready_node(node, Duration::ZERO, |_| true);
-            if timeout(probe_timeout, search).await.is_ok() {
-                return;
-            }
-        }
     }
 }

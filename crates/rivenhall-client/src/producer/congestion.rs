@@ -56,6 +56,11 @@ impl CongestionWindow {
         (self.is_probing, self.is_stream_refused) = (true, true);
     }
 
+    /// Between two streams.
+    pub(super) fn limit_resend(&mut self) {
+        self.is_probing = true;
+    }
+
     pub(super) fn end_stream(&mut self) {
         (self.in_flight_bytes, self.is_stream_refused) = (0, false);
     }

@@ -4,6 +4,8 @@
 mod attempt;
 mod congestion;
 mod options;
+mod pacer;
+mod probe;
 mod retry;
 mod window;
 
@@ -19,6 +21,7 @@ pub use self::options::ProducerOptions;
 use self::retry::RetryLoop;
 use self::window::Window;
 use crate::outcome::get_refusal_code;
+use crate::pool::Role;
 use crate::{Client, Error, Failure, PendingOutcome, Publication};
 
 /// Numbers messages consecutively, and retries each under its number until it has an outcome.
@@ -59,7 +62,7 @@ pub struct ProducerCounters {
 impl Producer {
     pub(crate) fn start(client: Client, options: ProducerOptions) -> Result<Self, Error> {
         options.validate()?;
-        let selector = client.create_selector(options.preferred_node)?;
+        let selector = client.create_selector(Role::Producer, options.preferred_node)?;
         let (committee, firm) = (client.committee().clone(), client.firm().to_owned());
         let client_name = client.connector.client_name();
         let window =

@@ -21,8 +21,9 @@ pub struct ProducerOptions {
     /// The default is 5 s, and the maximum 600 s.
     pub dependency_timeout: Duration,
     /// How long a connected node may send no receipt before the producer tries another. A node
-    /// that does not answer a status probe either is left after a third of it. It doubles with each
-    /// such failover until a receipt arrives.
+    /// that does not answer a status probe either is left after a third of it, and one that still
+    /// certifies other messages after one to five times as long. It grows with late receipts and
+    /// with each failover.
     /// The default is 3 s. It is shortened to the node's share of `timeout`, but not below 1.5 s.
     pub failover_timeout: Duration,
     /// The limit on the size of all messages without an outcome. A larger message is sent alone.

@@ -4,25 +4,42 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rivenhall_api::ReportScope;
 use rivenhall_api::proto::{self, RefusalReason};
 use rivenhall_protocol::{Cursor, NodeId};
 use tokio::time::Instant;
 
 use super::attempt::{Attempt, AttemptEnd, PublishStream};
+use super::pacer::RequestPacer;
 use super::{ProducerOptions, Shared};
 use crate::selector::{NodeSelector, compute_deadline};
 use crate::{Error, FailureReason};
+
+/// A stall extends the failover timeout for this long, even if receipts follow. So producers that
+/// overload each node in turn move ever more slowly.
+const STALL_COST: Duration = Duration::from_secs(30);
+const MAX_RECENT_STALLS: u32 = 2;
+
+/// The part of the producers that move to a sibling at one `OVERLOADED` refusal.
+const OVERLOAD_FAILOVER_PROBABILITY: f64 = 0.25;
+
+/// The delay after `OVERLOADED` doubles this often until a receipt arrives.
+const MAX_OVERLOAD_DOUBLINGS: u32 = 3;
 
 pub(super) struct RetryLoop {
     shared: Arc<Shared>,
     selector: NodeSelector,
     previous_node: Option<NodeId>,
+    pacer: RequestPacer,
+    /// Each stall adds [`STALL_COST`] to this time, which thereby counts the recent ones.
+    stall_debt_time: Instant,
 }
 
 /// What has happened since the last receipt, or since the window was last empty.
 pub(super) struct Progress {
     pub(super) time: Instant,
     pub(super) stall_count: u32,
+    overload_count: u32,
     /// A refusal explains a timeout better than the connection errors that follow it.
     last_refusal: Option<FailureReason>,
     /// The nodes that would give the same answer again, although another node might not.
@@ -38,13 +55,21 @@ struct AttemptFailure {
 enum RetryPolicy {
     /// On any node until the timeout, and on this one after the delay.
     UntilTimeout(Duration),
+    /// Like `UntilTimeout`, but usually on this node.
+    Overloaded(Duration),
     OncePerNode,
     Never,
 }
 
 impl RetryLoop {
     pub(super) fn new(shared: Arc<Shared>, selector: NodeSelector) -> Self {
-        Self { shared, selector, previous_node: None }
+        Self {
+            shared,
+            selector,
+            previous_node: None,
+            pacer: RequestPacer::default(),
+            stall_debt_time: Instant::now(),
+        }
     }
 
     pub(super) async fn run(mut self) {
@@ -70,20 +95,24 @@ impl RetryLoop {
     }
 
     async fn send_until_idle(&mut self) -> Result<(), AttemptFailure> {
-        let Self { shared, selector, previous_node } = self;
+        let Self { shared, selector, previous_node, pacer, stall_debt_time } = self;
         let options = &shared.options;
         let mut progress = Progress::new();
         let mut last_reason = None;
         loop {
             let deadline = progress.compute_deadline(options);
-            let stream = match selector.call_until(deadline, PublishStream::open).await {
+            let is_shared = selector.get_connection().is_shared();
+            let report_scope =
+                if is_shared { ReportScope::Connection } else { ReportScope::Stream };
+            let open = |connection| PublishStream::open(connection, report_scope);
+            let stream = match selector.call_until(deadline, open).await {
                 Ok(stream) => stream,
                 Err(error) if error.is_temporary() => {
                     return Err(progress.into_timeout(options, error.into()));
                 }
                 Err(error) => return Err(AttemptFailure::new(error)),
             };
-            let (endpoint, node_count) = (selector.endpoint(), selector.node_count());
+            let (endpoint, node_count) = (&selector.endpoint().clone(), selector.node_count());
             let node = endpoint.node;
             // Nodes are tried in a cycle, so each other node is exhausted too, or unavailable.
             if let Some(failure) = progress.exhausted_nodes.remove(&node) {
@@ -97,7 +126,16 @@ impl RetryLoop {
             }
 
             let input = &selector.get_input_monitor();
-            let attempt = Attempt { shared, endpoint, input, node_count, progress: &mut progress };
+            let attempt = Attempt {
+                shared,
+                endpoint,
+                connection: selector.get_connection(),
+                input,
+                pacer,
+                stall_debt_time: *stall_debt_time,
+                node_count,
+                progress: &mut progress,
+            };
             let (failure, policy) = match attempt.run(stream).await {
                 AttemptEnd::Idle => return Ok(()),
                 AttemptEnd::Refused(refusal) => {
@@ -105,7 +143,16 @@ impl RetryLoop {
                     progress.last_refusal = Some(failure.reason.clone());
                     (failure, shared.select_policy(&refusal))
                 }
-                AttemptEnd::Stalled(duration) => {
+                end @ (AttemptEnd::Stalled(duration) | AttemptEnd::Queued(duration)) => {
+                    // Only the first failover from a failed node sends the whole window at once.
+                    if matches!(end, AttemptEnd::Queued(_))
+                        || count_recent_stalls(*stall_debt_time) > 0
+                    {
+                        shared.window.lock().limit_resend();
+                    }
+                    let now = Instant::now();
+                    *stall_debt_time = (now.max(*stall_debt_time) + STALL_COST)
+                        .min(now + MAX_RECENT_STALLS * STALL_COST);
                     progress.stall_count += 1;
                     let error = Error::new_unresponsive(endpoint, duration);
                     // On a slow link, abandoned receipts would delay those of the next attempt.
@@ -121,10 +168,25 @@ impl RetryLoop {
             last_reason = Some(failure.reason.clone());
             match policy {
                 RetryPolicy::Never => return Err(failure),
-                RetryPolicy::UntilTimeout(_) if progress.time.elapsed() >= options.timeout => {
+                RetryPolicy::UntilTimeout(_) | RetryPolicy::Overloaded(_)
+                    if progress.time.elapsed() >= options.timeout =>
+                {
                     return Err(progress.into_timeout(options, failure.reason));
                 }
-                RetryPolicy::UntilTimeout(retry_delay) => selector.skip_node(retry_delay),
+                RetryPolicy::UntilTimeout(retry_delay) => {
+                    selector.skip_node(add_jitter(retry_delay))
+                }
+                RetryPolicy::Overloaded(retry_delay) => {
+                    let factor = 1 << progress.overload_count.min(MAX_OVERLOAD_DOUBLINGS);
+                    progress.overload_count += 1;
+                    selector.delay_node(add_jitter(retry_delay * factor));
+                    // The others keep their node, so that its sibling does not get all of the load.
+                    if progress.overload_count > MAX_OVERLOAD_DOUBLINGS
+                        || rand::random_bool(OVERLOAD_FAILOVER_PROBABILITY)
+                    {
+                        selector.select_next_node();
+                    }
+                }
                 RetryPolicy::OncePerNode => {
                     progress.exhausted_nodes.insert(node, failure);
                     selector.skip_node(Duration::ZERO);
@@ -132,6 +194,15 @@ impl RetryLoop {
             }
         }
     }
+}
+
+pub(super) fn count_recent_stalls(debt_time: Instant) -> u32 {
+    (debt_time - Instant::now()).div_duration_f64(STALL_COST).ceil() as u32
+}
+
+/// Producers that were refused together return at different times, and none before `delay`.
+fn add_jitter(delay: Duration) -> Duration {
+    delay.mul_f64(rand::random_range(1.0..1.5))
 }
 
 /// Gives every message an outcome even if the runtime is shut down.
@@ -151,7 +222,11 @@ impl Shared {
             MissingMessage, MissingRequirement, ProducerExpired, SequenceGap, TooOldToCompare,
         };
         if let Some(retry_delay_ms) = refusal.retry_delay_ms {
-            return RetryPolicy::UntilTimeout(Duration::from_millis(retry_delay_ms.into()));
+            let retry_delay = Duration::from_millis(retry_delay_ms.into());
+            return match refusal.reason() {
+                RefusalReason::Overloaded => RetryPolicy::Overloaded(retry_delay),
+                _ => RetryPolicy::UntilTimeout(retry_delay),
+            };
         }
         if refusal
             .producer_expiry_unix_ms
@@ -195,7 +270,13 @@ impl Shared {
 impl Progress {
     pub(super) fn new() -> Self {
         let exhausted_nodes = BTreeMap::new();
-        Self { time: Instant::now(), stall_count: 0, last_refusal: None, exhausted_nodes }
+        Self {
+            time: Instant::now(),
+            stall_count: 0,
+            overload_count: 0,
+            last_refusal: None,
+            exhausted_nodes,
+        }
     }
 
     pub(super) fn compute_deadline(&self, options: &ProducerOptions) -> Instant {

@@ -14,6 +14,9 @@ use super::congestion::CongestionWindow;
 use super::{ProducerCounters, ProducerOptions};
 use crate::{Certified, Failure, FailureReason, Outcome, PendingOutcome, Publication};
 
+/// A node spends as much on one request as on about this many bytes.
+const SMALL_REQUEST_BYTES: usize = 32 << 10;
+
 /// A request stops growing at this size: about 100 messages of 2 KB share its fixed cost, and a
 /// node can start on it while the next one is in transit.
 const TARGET_REQUEST_BYTES: usize = 256 << 10;
@@ -120,6 +123,20 @@ impl Window {
 
     pub(super) fn can_send(&self) -> bool {
         self.in_flight_count < self.entries.len() && self.congestion.get_free_bytes() > 0
+    }
+
+    /// Whether the unsent messages are too few for their bytes to outweigh the cost of a request.
+    pub(super) fn is_request_small(&self) -> bool {
+        let mut size_bytes = 0;
+        self.entries.range(self.in_flight_count..).all(|entry| {
+            size_bytes += entry.publication.estimate_size_bytes();
+            size_bytes < SMALL_REQUEST_BYTES
+        })
+    }
+
+    /// Makes the next attempt start with one request, like one after an `OVERLOADED` refusal.
+    pub(super) fn limit_resend(&mut self) {
+        self.congestion.limit_resend();
     }
 
     /// In order, from `first_sequence` on.

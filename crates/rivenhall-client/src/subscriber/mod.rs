@@ -19,6 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub use self::message::DeliveredMessage;
 use self::stream::SubscriptionStream;
 use crate::observed::ObservedCursor;
+use crate::pool::Role;
 use crate::selector::ActiveInput;
 use crate::{Client, Error};
 
@@ -110,7 +111,7 @@ impl Subscriber {
             let rule = format!("the limit is {MAX_SUBJECT_PATTERNS} patterns");
             return Err(InvalidInput::new("subjects count", options.subjects.len(), rule).into());
         }
-        let selector = client.create_selector(options.preferred_node)?;
+        let selector = client.create_selector(Role::Subscriber, options.preferred_node)?;
         let (cursor, input) = (options.cursor.clone(), selector.active_input.clone());
         client.observed.register_starting_cursor(&cursor);
         // Bounded by `MAX_QUEUED_BYTES`: each update holds permits, and an error is the last entry.

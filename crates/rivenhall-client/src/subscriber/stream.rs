@@ -223,7 +223,7 @@ impl SubscriptionStream {
         let failover_timeout = self.options.failover_timeout;
         let start_search = || {
             let is_usable = |status: &NodeStatus| can_serve(status, &progress.borrow().cursor);
-            client.wait_for_ready_node(endpoint.node, failover_timeout, is_usable)
+            client.wait_for_ready_node(endpoint.node, failover_timeout, failover_timeout, is_usable)
         };
         let has_other_node = self.selector.node_count() > 1;
         let mut search = pin!(None);

@@ -1,11 +1,13 @@
 //! The client against scripted gRPC servers, and against real in-process nodes.
 
 mod certificates;
+mod connections;
 mod consumers;
 mod failover;
 mod freshness;
 mod links;
 mod outcomes;
+mod overload;
 mod publishing;
 mod retries;
 mod scripted;

@@ -39,8 +39,8 @@ async fn temporary_refusals_are_retried() {
     let mut firm = ScriptedFirm::start().await;
     let producer = firm.client.create_producer(create_options(1)).unwrap();
     let [pending] = publish_orders(&producer, [1]).await;
-    for (node, reason) in [(0, Overloaded), (1, NoQuorum), (0, Overloaded)] {
-        firm.nodes[node].accept_publish(1..=1).await.send_refusal(reason, 1, 1);
+    for node in [0, 1, 0] {
+        firm.nodes[node].accept_publish(1..=1).await.send_refusal(NoQuorum, 1, 1);
     }
     firm.nodes[1].accept_publish(1..=1).await.send_receipts(1..=1);
     expect_receipt(pending).await;
@@ -62,6 +62,7 @@ async fn node_without_a_quorum_is_left_before_earlier_messages_have_receipts() {
 #[tokio::test]
 async fn paused_node_is_left_and_new_producers_avoid_it() {
     let mut firm = ScriptedFirm::start().await;
+    firm.nodes[1].status.send_modify(|status| status.ready = true);
     let options = ProducerOptions { failover_timeout: Duration::from_secs(6), ..create_options(1) };
     let producer = firm.client.create_producer(options).unwrap();
     let [pending] = publish_orders(&producer, [1]).await;
@@ -207,8 +208,15 @@ async fn responses_for_messages_that_are_not_in_flight_are_rejected() {
     let producer = firm.client.create_producer(create_options(1)).unwrap();
     let [pending] = publish_orders(&producer, [1]).await;
     firm.nodes[0].accept_publish(1..=1).await.send_receipts(1..=2);
-    firm.nodes[1].accept_publish(1..=1).await.send_refusal(Overloaded, 0, 0);
-    assert_contains(expect_unknown(pending, "INVALID_RESPONSE").await, "producer sequence 2");
+    let refuse_all = async {
+        loop {
+            firm.nodes[1].accept_publish(1..=1).await.send_refusal(Overloaded, 0, 0);
+        }
+    };
+    tokio::select! {
+        () = refuse_all => unreachable!(),
+        failure = expect_unknown(pending, "INVALID_RESPONSE") => assert_contains(failure, "producer sequence 2"),
+    }
 }
 
 /// The volume is many times the producer's window and HTTP/2's.

@@ -1,6 +1,8 @@
 //! A gRPC server with a node's address and TLS identity, whose responses the test chooses.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use rivenhall_api::proto::broadcast_service_server::{BroadcastService, BroadcastServiceServer};
 use rivenhall_api::proto::{self, RefusalReason, publish_response};
@@ -45,6 +47,8 @@ impl ScriptedFirm {
 
 pub(crate) struct ScriptedNode {
     pub(crate) status: watch::Sender<proto::GetStatusResponse>,
+    /// How many status requests have arrived.
+    pub(crate) status_count: Arc<AtomicUsize>,
     /// The error with which commits fail, if any.
     pub(crate) commit_error: watch::Sender<Option<Status>>,
     /// Commits get no response while this is true.
@@ -68,9 +72,11 @@ impl ScriptedNode {
         let (status, commit_error) = (watch::Sender::default(), watch::Sender::default());
         let is_sync_stalled = watch::Sender::default();
         let commit_delay = watch::Sender::default();
+        let status_count = Arc::<AtomicUsize>::default();
         let service = BroadcastServiceServer::new(Service {
             node,
             status: status.subscribe(),
+            status_count: status_count.clone(),
             commit_error: commit_error.subscribe(),
             is_sync_stalled: is_sync_stalled.subscribe(),
             commit_delay: commit_delay.subscribe(),
@@ -88,6 +94,7 @@ impl ScriptedNode {
         runtime.spawn(server.serve_with_incoming(service, listener));
         Self {
             status,
+            status_count,
             commit_error,
             is_sync_stalled,
             commit_delay,
@@ -103,6 +110,17 @@ impl ScriptedNode {
         loop {
             let mut call = run_with_timeout(self.publish_calls.recv()).await.unwrap();
             if call.try_read_messages(numbers.clone()).await.is_some() {
+                return call;
+            }
+        }
+    }
+
+    /// Waits for a Publish stream, and reads its first request. Cancelling it may lose a stream.
+    pub(crate) async fn accept_any_publish(&mut self) -> PublishCall {
+        loop {
+            let mut call = self.publish_calls.recv().await.unwrap();
+            if let Ok(Some(request)) = call.stream.message().await {
+                call.requests.push(request);
                 return call;
             }
         }
@@ -209,6 +227,10 @@ impl PublishCall {
         }));
     }
 
+    pub(crate) fn send_progress_report(&self) {
+        let _ = self.responses.try_send(Ok(proto::PublishResponse::default()));
+    }
+
     fn send_result(&self, result: publish_response::Result) {
         self.responses.try_send(Ok(proto::PublishResponse { result: Some(result) })).unwrap();
     }
@@ -232,6 +254,7 @@ impl SubscribeCall {
 
 struct Service {
     node: u16,
+    status_count: Arc<AtomicUsize>,
     status: watch::Receiver<proto::GetStatusResponse>,
     commit_error: watch::Receiver<Option<Status>>,
     is_sync_stalled: watch::Receiver<bool>,
@@ -267,6 +290,7 @@ impl BroadcastService for Service {
         &self,
         _: Request<proto::GetStatusRequest>,
     ) -> Result<Response<proto::GetStatusResponse>, Status> {
+        self.status_count.fetch_add(1, Relaxed);
         Ok(Response::new(proto::GetStatusResponse {
             node: self.node.into(),
             ..self.status.borrow().clone()

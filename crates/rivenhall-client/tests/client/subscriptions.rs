@@ -95,7 +95,8 @@ async fn responses_are_decoded_wherever_their_frames_end() {
     let mut firm = ScriptedFirm::start().await;
     let mut subscriber = firm.client.subscribe(SubscribeOptions::default()).unwrap();
     let call = firm.nodes[0].accept_subscribe().await;
-    let create_payload = |sequence| vec![sequence as u8; [0, 9, 40_000, 3 << 20][sequence % 4]];
+    let create_payload =
+        |sequence: usize| vec![sequence as u8; [0, 9, 40_000, 3 << 20][sequence % 4]];
     for sequence in 1..=40 {
         let mut response = create_response(2, &[sequence as u64], sequence as u64);
         response.batches[0].messages[0].payload = create_payload(sequence).into();

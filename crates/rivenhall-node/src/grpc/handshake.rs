@@ -8,7 +8,7 @@ use rivenhall_api::{
     StreamSocket, accept_cleartext,
 };
 use rustls::pki_types::CertificateDer;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncWriteExt, Interest, Ready};
 use tokio::net::UnixStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
@@ -57,6 +57,7 @@ pub(super) async fn accept_client(
 ) -> io::Result<(Box<dyn AcceptedStream>, CertificateChain)> {
     match socket {
         ClientSocket::Tcp(socket) => {
+            check_open(socket.ready(Interest::READABLE).await?)?;
             socket.set_nodelay(true)?;
             let (stream, chain) = accept_tls(&tls.tcp_acceptor, socket).await?;
             Ok((Box::new(stream), chain))
@@ -69,12 +70,18 @@ async fn accept_local_client(
     tls: &ClientTls,
     socket: UnixStream,
 ) -> io::Result<(Box<dyn AcceptedStream>, CertificateChain)> {
+    check_open(socket.ready(Interest::READABLE).await?)?;
     rustix::net::sockopt::set_socket_send_buffer_size(&socket, UNIX_SEND_BUFFER_BYTES)?;
     let (stream, chain) = accept_tls(&tls.unix_acceptor, socket).await?;
     if stream.get_ref().1.alpn_protocol() == Some(CLEARTEXT_PROTOCOL) {
         return Ok((Box::new(accept_cleartext(stream).await?), chain));
     }
     Ok((Box::new(stream), chain))
+}
+
+/// A client that has left while it waited in the queue costs no key exchange and no signature.
+fn check_open(readiness: Ready) -> io::Result<()> {
+    if readiness.is_read_closed() { Err(io::ErrorKind::ConnectionAborted.into()) } else { Ok(()) }
 }
 
 async fn accept_tls<S: StreamSocket>(

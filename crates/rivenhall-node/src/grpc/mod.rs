@@ -5,6 +5,7 @@
 //! A call's `requests` and `responses` count against the limits in `quota`. `scheduler` sets the
 //! thread and the order of all this.
 
+mod admission;
 mod authorization;
 mod balancer;
 mod batch_encoding;
@@ -44,6 +45,7 @@ use tokio::runtime::Handle;
 use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
 
+use self::admission::Admission;
 use self::connection::ConnectionServer;
 use self::dispatcher::Dispatcher;
 use self::health::HealthService;
@@ -81,6 +83,7 @@ pub(crate) async fn serve(
     let health = HealthServer::new(HealthService(engine.watch_ready()));
     let dispatcher = Dispatcher::start(&store, engine.watch_deliveries(), &supervisor);
     let service = NodeService {
+        admission: Admission::new(engine.watch_ready()),
         committee,
         node,
         engine,

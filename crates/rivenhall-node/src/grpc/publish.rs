@@ -7,15 +7,18 @@ use std::time::Instant;
 
 use futures::future::OptionFuture;
 use prost::Message;
-use rivenhall_api::InputMonitor;
 use rivenhall_api::proto::publish_response::Result as PublishResult;
 use rivenhall_api::proto::{self, PublishRequest, PublishResponse};
-use rivenhall_protocol::{ClientId, Comparison, Receipt, Refusal, RefusalReason, SessionEvent};
+use rivenhall_api::{InputMonitor, ReportScope};
+use rivenhall_protocol::{
+    ClientId, Comparison, Receipt, Refusal, RefusalReason, SessionEvent, Staleness,
+};
 use rivenhall_storage::{StorageError, StoreReader};
 use tokio_util::sync::CancellationToken;
 use tonic::{Code, Status};
 
 use super::TARGET_RESPONSE_BYTES;
+use super::admission::{BEHIND_RETRY_DELAY_MS, StreamPermit};
 use super::authorization::Caller;
 use super::quota::{Account, Charge, ClientQuotas};
 use super::reads::read_store;
@@ -62,7 +65,7 @@ pub(super) struct PublishStream {
     decoder: RequestDecoder,
     drain_token: CancellationToken,
     /// The connection's, if the client has asked for progress reports.
-    input: Option<InputMonitor>,
+    input: Option<(InputMonitor, ReportScope)>,
     is_progress_report_due: bool,
     /// `None` once the client has finished or a message is refused.
     requests: Option<RequestReceiver>,
@@ -72,6 +75,7 @@ pub(super) struct PublishStream {
     is_refusal_pending: bool,
     unresolved: VecDeque<UnresolvedRequest>,
     unresolved_bytes: Account,
+    permit: Option<StreamPermit>,
     /// The session holds refused submissions until the stream ends, which its client can delay.
     refused: Vec<UnresolvedRequest>,
     /// Receipts of one session event that did not fit in the previous response.
@@ -88,7 +92,7 @@ impl PublishStream {
         client: &ClientQuotas,
         caller: Arc<Caller>,
         drain_token: CancellationToken,
-        input: Option<InputMonitor>,
+        input: Option<(InputMonitor, ReportScope)>,
     ) -> Self {
         Self {
             session: service.engine.open_session(),
@@ -103,6 +107,7 @@ impl PublishStream {
             is_refusal_pending: false,
             unresolved: VecDeque::new(),
             unresolved_bytes: client.unresolved_bytes.open_subaccount(),
+            permit: None,
             refused: Vec::new(),
             unsent_receipts: VecDeque::new(),
             last_response: None,
@@ -141,6 +146,9 @@ impl PublishStream {
 
     /// Returns the session's next event, or `None` after a step in reading the requests.
     async fn wait_for_event(&mut self) -> Result<Option<SessionEvent>, EngineStopped> {
+        if self.next_request.is_some() && !self.service.admission.admit_request(&mut self.permit) {
+            return self.refuse_overflow().await.map(|()| None);
+        }
         let charge = (self.next_request.as_ref()).map(|request| {
             self.unresolved_bytes.try_charge(request.frame.len().max(MIN_REQUEST_BYTES))
         });
@@ -162,7 +170,8 @@ impl PublishStream {
         };
         // A report must not keep the client waiting for a request that has arrived.
         let input = self.input.as_ref().filter(|_| self.unresolved.is_empty());
-        let transfer = OptionFuture::from(input.map(InputMonitor::wait_for_transfer));
+        let transfer =
+            OptionFuture::from(input.map(|(input, scope)| input.wait_for_transfer(*scope)));
         let admit = async { self.next_request.take().zip(charge.flatten()) };
         tokio::select! {
             biased;
@@ -209,6 +218,7 @@ impl PublishStream {
         self.unsent_receipts.shrink_to_fit();
         if self.unresolved.is_empty() {
             self.unresolved.shrink_to_fit();
+            self.permit = None;
         }
         Ok(())
     }
@@ -294,7 +304,7 @@ impl PublishStream {
         last_response: Option<Result<proto::Refusal, Status>>,
     ) {
         (self.requests, self.next_request, self.is_refusal_pending) = (None, None, false);
-        self.last_response = last_response;
+        (self.last_response, self.permit) = (last_response, None);
         let kept_count = self.unresolved.partition_point(|it| it.numbers.start < end_number);
         self.refused.extend(self.unresolved.drain(kept_count..));
         if let Some(request) = self.unresolved.back_mut() {
@@ -343,7 +353,15 @@ impl PublishStream {
     }
 }
 
-async fn send_refusal(service: &NodeService, responses: &ResponseSender, refusal: proto::Refusal) {
+async fn send_refusal(
+    service: &NodeService,
+    responses: &ResponseSender,
+    mut refusal: proto::Refusal,
+) {
+    if refusal.reason() == proto::RefusalReason::Overloaded && service.admission.is_behind() {
+        refusal.retry_delay_ms = Some(BEHIND_RETRY_DELAY_MS);
+        refusal.description = Staleness::Behind.to_string();
+    }
     *service.engine.metrics.refusal_counts.lock().entry(refusal.reason()).or_default() += 1;
     let result = Some(PublishResult::Refused(refusal));
     responses.reserve_and_send(&PublishResponse { result }).await;

@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use http_body_util::{BodyExt, Full, StreamBody};
 use rivenhall_api::proto::Method;
 use rivenhall_api::proto::broadcast_service_server::SERVICE_NAME;
-use rivenhall_api::{COMMITTEE_DIGEST_KEY, PROGRESS_REPORTS_KEY, check_status};
+use rivenhall_api::{COMMITTEE_DIGEST_KEY, PROGRESS_REPORTS_KEY, ReportScope, check_status};
 use rivenhall_protocol::InvalidInput;
 use tonic::Status;
 use tonic::body::Body;
@@ -70,9 +70,10 @@ impl Router {
         };
         match method {
             Method::Publish => {
-                let has_progress_reports = head.headers.contains_key(PROGRESS_REPORTS_KEY);
+                let report_scope = (head.headers.get(PROGRESS_REPORTS_KEY))
+                    .map(|value| ReportScope::from_metadata(value.as_bytes()));
                 drop(head);
-                self.serve_publish(requests, responder, caller, has_progress_reports).await;
+                self.serve_publish(requests, responder, caller, report_scope).await;
             }
             Method::Subscribe => {
                 drop(head);
@@ -129,7 +130,7 @@ impl Router {
         requests: RequestReceiver,
         responder: Responder,
         caller: Arc<Caller>,
-        has_progress_reports: bool,
+        report_scope: Option<ReportScope>,
     ) {
         let supervisor = &self.service.supervisor;
         let (_drain_delay, drain_token) =
@@ -143,7 +144,7 @@ impl Router {
             &responder.client,
             caller,
             drain_token,
-            has_progress_reports.then(|| responder.input.clone()),
+            report_scope.map(|scope| (responder.input.clone(), scope)),
         );
         responder.run_handler(|sender| Box::pin(stream.run(sender))).await;
     }

@@ -13,6 +13,7 @@ use rivenhall_storage::StoreReader;
 use tokio::time::timeout;
 use tonic::{Request, Response, Status};
 
+use super::admission::Admission;
 use super::authorization::Caller;
 use super::dispatcher::Dispatcher;
 use super::{TARGET_RESPONSE_BYTES, consumers, retention};
@@ -33,6 +34,7 @@ pub(super) struct NodeService {
     pub(super) engine: EngineHandle,
     pub(super) store: StoreReader,
     pub(super) monitor: Arc<Monitor>,
+    pub(super) admission: Admission,
     pub(super) dispatcher: Arc<Dispatcher>,
     pub(super) supervisor: Supervisor,
 }

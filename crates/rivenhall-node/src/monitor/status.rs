@@ -7,6 +7,7 @@ use rivenhall_api::{encode_cursor, get_max_request_bytes, proto};
 use rivenhall_protocol::{
     Blocker, Holder, LimitKind, MemberStatus, RefusalReason, RetentionStatus, Staleness,
 };
+use tokio::time::timeout;
 
 use super::expiry::list_expiry_warnings;
 use super::history::MemberHealth;
@@ -18,12 +19,20 @@ use crate::peer::SOFTWARE_VERSION;
 /// latency between the most distant regions.
 const STALL_THRESHOLD: Duration = Duration::from_millis(2500);
 
+/// The engine's queue may hold seconds of submissions, and a client leaves a node that is silent for
+/// 500 ms. After this wait, the availability is the engine's last report, without a lag.
+const FRESHNESS_TIMEOUT: Duration = Duration::from_millis(100);
+
 impl Monitor {
     pub(crate) async fn get_status(&self) -> Result<proto::GetStatusResponse, EngineStopped> {
         let NodeContext { committee, node, engine, store, trust, versions, .. } = &self.context;
         let status = engine.get_status().await?;
-        let (staleness, lag) = engine.get_freshness().await?;
+        let freshness = timeout(FRESHNESS_TIMEOUT, engine.get_freshness()).await;
         let readiness = engine.watch_ready().borrow().clone();
+        let (staleness, lag) = freshness.unwrap_or(Ok(match readiness {
+            Readiness::Stale(staleness) => (Some(staleness), None),
+            _ => ((!readiness.is_ready()).then_some(Staleness::Behind), None),
+        }))?;
         let list_nodes = |is_listed: fn(&MemberStatus) -> bool| {
             let members = status.members.iter().filter(|member| is_listed(member));
             members.map(|member| member.node.0.into()).collect::<Vec<u32>>()

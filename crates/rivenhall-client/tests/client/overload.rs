@@ -1,0 +1,152 @@
+//! Many producers at a scripted node that has a queue, or that refuses with `OVERLOADED`.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::future::join_all;
+use rivenhall_client::RefusalReason::Overloaded;
+use tokio::time::{Instant, sleep};
+
+use crate::scripted::{ScriptedFirm, ScriptedNode};
+use crate::*;
+
+const PRODUCER_COUNT: usize = 60;
+
+/// Returns each producer with the pending outcome of its one message.
+async fn start_producers(
+    client: &Client,
+    failover_timeout: Duration,
+) -> Vec<(Producer, PendingOutcome)> {
+    join_all((0..PRODUCER_COUNT).map(async |index| {
+        let name = Some(format!("account-{index}").parse().unwrap());
+        let options = ProducerOptions { name, failover_timeout, ..create_options(1) };
+        let producer = client.create_producer(options).unwrap();
+        let pending = producer.publish(create_order(1)).await;
+        (producer, pending)
+    }))
+    .await
+}
+
+/// The node accepts every producer, and confirms only other messages.
+async fn emulate_queue(node: &mut ScriptedNode) {
+    let mut calls = Vec::new();
+    for _ in 0..PRODUCER_COUNT {
+        calls.push(node.accept_any_publish().await);
+    }
+    for sequence in 1.. {
+        node.status
+            .send_modify(|it| it.delivered = vec![parse_id(&format!("0:{sequence}")).into()]);
+        sleep(Duration::from_millis(10)).await;
+    }
+}
+
+#[tokio::test]
+async fn queue_is_not_left_for_a_sibling_that_is_not_ready_and_producers_share_their_probes() {
+    const FAILOVER_TIMEOUT: Duration = Duration::from_secs(3);
+    let mut firm = ScriptedFirm::start().await;
+    let start_time = Instant::now();
+    let _producers = start_producers(&firm.client, FAILOVER_TIMEOUT).await;
+    let [node, sibling] = &mut firm.nodes;
+    tokio::select! {
+        () = emulate_queue(node) => unreachable!(),
+        _ = sibling.accept_any_publish() => panic!("a producer has left the queue"),
+        () = sleep(2 * FAILOVER_TIMEOUT) => {}
+    }
+    // Each of 4 connections has one probe in 500 ms.
+    let max_count = 4 * (start_time.elapsed().as_millis() as usize / 500 + 1);
+    let probe_count = node.status_count.load(Relaxed);
+    assert!((4..=max_count).contains(&probe_count), "{probe_count}");
+}
+
+#[tokio::test]
+async fn queue_is_left_for_a_ready_sibling_over_several_failover_timeouts() {
+    const FAILOVER_TIMEOUT: Duration = Duration::from_millis(1500);
+    let mut firm = ScriptedFirm::start().await;
+    firm.nodes[1].status.send_modify(|status| status.ready = true);
+    let producers = start_producers(&firm.client, FAILOVER_TIMEOUT).await;
+    let [node, sibling] = &mut firm.nodes;
+    let accept_all = async {
+        let mut times = Vec::new();
+        for _ in 0..PRODUCER_COUNT {
+            sibling.accept_any_publish().await.send_receipts(1..=1);
+            times.push(Instant::now());
+        }
+        times
+    };
+    let times = tokio::select! {
+        () = emulate_queue(node) => unreachable!(),
+        times = run_with_timeout(accept_all) => times,
+    };
+    let spread = times[PRODUCER_COUNT * 9 / 10] - times[PRODUCER_COUNT / 10];
+    assert!(spread > FAILOVER_TIMEOUT, "{spread:?}");
+    join_all(producers.into_iter().map(|(_, pending)| expect_receipt(pending))).await;
+}
+
+#[tokio::test]
+async fn overload_moves_some_producers_at_first_and_all_in_the_end_after_growing_delays() {
+    /// That of the scripted refusals.
+    const RETRY_DELAY: Duration = Duration::from_millis(10);
+    let mut firm = ScriptedFirm::start().await;
+    let producers = start_producers(&firm.client, Duration::MAX).await;
+    let [node, sibling] = &mut firm.nodes;
+    let mut refusal_times = BTreeMap::<String, Vec<Instant>>::new();
+    let refuse_all = async {
+        loop {
+            let call = node.accept_any_publish().await;
+            refusal_times
+                .entry(call.requests[0].producer.clone())
+                .or_default()
+                .push(Instant::now());
+            call.send_refusal(Overloaded, 1, 1);
+        }
+    };
+    let certify_all = async {
+        for _ in 0..PRODUCER_COUNT {
+            sibling.accept_any_publish().await.send_receipts(1..=1);
+        }
+    };
+    tokio::select! {
+        () = refuse_all => unreachable!(),
+        () = run_with_timeout(certify_all) => {}
+    }
+    for (producer, pending) in producers {
+        expect_receipt(pending).await;
+        let (times, counters) = (&refusal_times[producer.name().as_str()], producer.get_counters());
+        assert_eq!(
+            [counters.temporary_refusal_count, counters.retry_count],
+            [times.len() as u64; 2]
+        );
+        assert!(times.len() <= 4);
+        for (index, pair) in times.windows(2).enumerate() {
+            assert!(pair[1] - pair[0] >= RETRY_DELAY * (1 << index));
+        }
+    }
+    // The expected count is 15, and either bound is missed in fewer than one of a million runs.
+    let moved_count = refusal_times.values().filter(|times| times.len() == 1).count();
+    assert!((1..=35).contains(&moved_count), "{moved_count}");
+}
+
+#[tokio::test]
+async fn producer_times_out_while_others_on_its_connection_get_receipts() {
+    let mut firm = ScriptedFirm::start().await;
+    firm.nodes[1].stop().await;
+    let _producers = start_producers(&firm.client, Duration::MAX).await;
+    let timeout = Duration::from_secs(1);
+    let options = ProducerOptions { timeout, failover_timeout: timeout, ..create_options(1) };
+    let pending = firm.client.create_producer(options).unwrap().publish(create_order(1)).await;
+    let mut calls = Vec::new();
+    for _ in 0..=PRODUCER_COUNT {
+        calls.push(firm.nodes[0].accept_any_publish().await);
+    }
+    let report_progress = async {
+        loop {
+            let others = calls.iter().filter(|call| call.requests[0].producer != "payments");
+            others.for_each(|call| call.send_progress_report());
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        () = report_progress => unreachable!(),
+        _ = expect_unknown(pending, "TIMEOUT") => {}
+    }
+}
