@@ -15,3 +15,4 @@ Generating `discard_unread_messages = true` would lose messages silently.
 
 **Test.** `committee_of_the_deployment_page_keeps_publishing_beyond_its_disk_budget` runs the page with a budget of 16 MiB, publishes 40 MB, and checks
 that every firm has every message and has deleted the first.
+With the binary of 5fc7d67, the same commands are denied the consumer, and publishing stops after 39 of the 200 messages.

@@ -46,3 +46,18 @@ Rejected on paper:
 - *Each producer's last shown number, per subscription.* That is up to `max_producers` entries, and is unknown after a resume or under a filter.
 - *A search of all later segments for a lower number.* Beyond 4,096 producers the filters match everything, so each failover would load every index. With two contents under
   one number, it also fails correct reads.
+
+## Results
+
+| Run of the `bounded_reads` tests | Seeds | Result |
+|---|---|---|
+| With the new replay, and the second cause fixed | 0 to 3,999 | 4 seeds fail, from the third cause |
+| With all three fixed | 0 to 4,799 | All pass |
+| The same, with confirmation in causal order | 10,000 to 21,999 | All pass |
+
+These runs include a new variant, in which the last disk has also deleted a prefix of its log. Seven new mutants, and three earlier ones of the
+changed code, each fail a storage test. The simulator passed seeds 0 to 299.
+
+The check's cost was sampled once with `perf`, in `node_cost --nodes 64 --rate 10000` with one subscriber and the `simulation` profile, at a load average
+of 120. `check_order` had 0.09% of all samples, all index lookups of deliveries 0.02%, and the node's binary 36.7%. Filtered subscriptions need up to one lookup per chain
+and matching batch, which was not measured.
