@@ -1,7 +1,7 @@
 # Membership changes
 
 **State: the rules are model-checked, and the product has only their types** (`Position`, the genesis digest and
-`CommitteeHistory`). It still runs one epoch.
+`CommitteeHistory`). It still runs one epoch. [`experiments/epochs.patch`](../experiments/epochs.patch) builds M1 to M4, and lists the next steps.
 
 ## Problem
 
@@ -224,7 +224,28 @@ failed to compile. A temporary log of all calls with unequal lengths, over the p
 that had changed their meaning: caches that used an empty vector for "not computed". They are now an `Option`.
 
 `replica_cost --nodes 64 --rate 5000 --seconds 3`, nine alternating runs at a load average of 36: the replica took 0.104 to 0.136
-cores before (median 0.122), and 0.105 to 0.139 after (0.129). Decoding, which did not change, varied as much (0.218 and 0.220).
+cores before (median 0.122), and 0.105 to 0.139 after (0.129). Decoding, which did not change, varied as much (0.218 and 0.220). On an idle
+EPYC, five alternating runs of five repetitions each gave a median of 0.078 for both (0.071 to 0.084 before, 0.071 to 0.087 after).
+
+## Decisions in the patch
+
+- **A proposal holds a change, not a committee.** It then cannot rewrite the table of nodes, firms can read it, and a liar's rival
+  proposal costs each node a few hundred bytes.
+- **A node key counts only for its node.** If it spoke for its firm, one leaked key would weigh as much as all that firm's voters.
+- **A governance key is added only if all nodes of its firm approve.** With a quorum alone, a proposer could list keys of its own
+  for the firms that do not vote, and hold their votes beside those of the `f` liars.
+- **Nodes collect approvals.** So each firm submits its own, and every node can name the missing firms. A node keeps one approval per
+  firm for the open attempt, which bounds what a liar can make it write.
+- **Gossip, not flooding.** Forwarding each of `n` approvals from every node to every other takes `n³` frames. The submitter's node tells all
+  peers once, and then each node tells one peer a second, until the succession.
+- **The proposal file carries the successions and M4's acks.** An offline signer has only the genesis file. Without them it could spend
+  its one approval on an epoch that does not exist, or approve a change that contradicts a decided one.
+- **A default status has an empty encoding.** An earlier release's progress ends before the status. So with an `Option` byte, an ack
+  had two encodings, and the test that mutates every byte of a signed frame failed.
+- **A committee links to its predecessor.** A separate history would have needed a second argument in every verifier.
+
+The first random test of M4 delivered ballots uniformly, and passed without the carry-over rule. It detects that mutant now that it
+prefers recent ballots and announces an attempt every third step.
 
 ## Rejected alternatives
 
