@@ -291,7 +291,13 @@ impl Cluster {
             let _ = node.archiver.as_mut().map(|archiver| archiver.run_step(self.now));
             while let Some(output) = node.replica.poll_output() {
                 let (receivers, outgoing) = match output {
-                    Output::Send(_, Outgoing::Message(PeerMessage::NumberCheck(_))) => continue,
+                    // A check that has waited for the batch interval has missed `advance_replica`.
+                    Output::Send(_, Outgoing::Message(PeerMessage::NumberCheck(check))) => {
+                        if let NumberCheck::Request { producers, .. } = check {
+                            node.unchecked_sessions.extend(producers.iter().map(|it| it.0));
+                        }
+                        continue;
+                    }
                     Output::Send(peer, outgoing) => (vec![peer], outgoing),
                     Output::Broadcast(outgoing) => {
                         (list_peers(&self.committee, sender).collect(), outgoing)

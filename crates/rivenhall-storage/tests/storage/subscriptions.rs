@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::thread;
 
-use rivenhall_protocol::{Cursor, NodeId};
+use rivenhall_protocol::{Cursor, NodeId, Settings};
 use rivenhall_storage::{DeliveredBatch, StoreOptions};
 
 use crate::cluster::{COMMITTEE, Cluster, create_payload};
@@ -82,11 +82,19 @@ fn different_contents_under_one_number_are_both_shown() {
 
 #[test]
 fn recent_batches_are_served_without_disk_reads_up_to_the_byte_limit() {
-    let cluster = Cluster::with_traffic(StoreOptions::default(), 70);
+    // The steps make every timeout late. With stretched intervals, the run would last until a scrub.
+    let interval = Some(std::time::Duration::from_millis(1));
+    let mut cluster = Cluster::new(StoreOptions::default());
+    for id in cluster.committee.node_ids() {
+        let settings =
+            Settings { batch_interval: interval, ack_interval: interval, ..Default::default() };
+        cluster.restart_node(id, cluster.nodes[id.index()].file_system.clone(), settings);
+    }
+    let opened_bytes = cluster.nodes[2].file_system.get_read_bytes();
+    cluster.publish_rounds(70);
     let node = &cluster.nodes[2];
-    // Only the identity and the segment header were read, when the store was opened.
     let read_bytes = node.file_system.get_read_bytes();
-    assert!(read_bytes < 512, "serving peers read {read_bytes} bytes");
+    assert_eq!(read_bytes, opened_bytes, "serving peers has read from the disk");
     let mut subscription = node.reader.subscribe(Cursor::default()).unwrap().unwrap();
     let first = subscription.read_next(0).unwrap();
     assert_eq!(first.len(), 1);
