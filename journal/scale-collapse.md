@@ -136,9 +136,20 @@ Each was applied alone to 5fc7d67 and run once (S). The simulator is determinist
 | Unchanged | 15.2; 27.8 | 13.1; 37.2 | 10.8; 45.7 | 75 |
 | Fewer polls | 9.3; 26.5 | 5.0; 27.6 | 5.4; 6.5 | 28 |
 | Congestion threshold | 7.7; 27.6 | 5.6; 38.3 | 5.0; 44.0 | 33 |
+| All four fixes | 5.7; 27.6 | 5.7; 41.4 | 5.2; 48.7 | 29 |
+
+| 13 of 256 nodes with 0.3 cores for 8 s, at 50,000/s: lag in s at the slowest node | 5 s after the fault | 10 s | 15 s |
+|---|---|---|---|
+| Unchanged | 12.7 | 13.1 | 10.7 |
+| Scans without the stretch | 11.1 | 5.3 | 2.7 |
+| Certificates by CPU time | 11.1 | 6.1 | 5.0 |
+
+The fixes end the collapse of the median node. **They do not reliably bring back the slowest one:** it recovered with fewer polls alone and not with all four, and the design's own two seeds had differed as much (6 and 36 s). These machines have almost no headroom. The second table was not run with all four.
 
 - **Polls** go to three peers per tick in turn, and to twice as many after each tick without progress. Polling only after a stall was rejected without a run: a returning node that never stalls still needs offers, to learn what an absent node has released.
 - **The congestion threshold** is now at least one ack interval. It cures the median node by itself, because nodes that are not congested replace a slow relay. The starved nodes stay behind.
 - **Scans** follow the interval without its stretch, and **certificates** have a token bucket of half a core: 117 a second at 256 nodes instead of at most 61, and 30 at 1,000 instead of 2.
 
 **The pacer's token bucket** returned a token every two default intervals. A configured or stretched interval above that could never drain it, so the node counted as idle and stopped coalescing commits and wake-ups. At 64 nodes and `ack_interval = "60ms"`, that was 0.51 cores against 0.43 at 55 ms. A prototype that covered only the configured interval brought it to 0.41, for 40 to 63 ms more at the median of 16 nodes. The bucket now counts tokens instead of time, and refills by the interval in force; this version was not timed. The slow node of `flood_of_one_firm_is_slowed_to_what_the_slowest_node_carries` now has so much more CPU left that the flood's peak fell from 294 to 244 ms, below what the test requires as proof of a queue. So the test gives that node 1.5 instead of 1.6 times the CPU that it needs.
+
+Two storage tests failed after that change, because their harness makes every timeout late and so stretches the intervals. One ran until the scrub read from the disk, and in the other the harness answered a number check before it had started.
