@@ -26,7 +26,7 @@ use tracing::{debug, info, warn};
 
 use super::TARGET_RESPONSE_BYTES;
 use super::authorization::Caller;
-use super::handshake::{AcceptedStream, REJECTION_DURATION, accept_client};
+use super::handshake::{AcceptedStream, REJECTION_DURATION, accept_client, wait_for_hello};
 use super::listener::{ClientListener, ClientSocket};
 use super::quota::{Charge, ClientQuotas, NodeQuotas};
 use super::requests::RequestReceiver;
@@ -43,7 +43,7 @@ use crate::trust::{SharedTrust, Trust};
 /// those also write a whole frame per system call, and not the 64 KiB that TLS buffers by default.
 const MAX_LARGE_FRAME_CONNECTIONS: usize = 64;
 
-/// Twice the clients' connect timeout.
+/// For each step, without the wait in the node's own queue.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The node's PINGs only reclaim the connections of dead clients, which is not urgent.
@@ -122,10 +122,14 @@ impl ConnectionServer {
     /// An admitted client continues in a new task, which does not count as a handshake.
     async fn authenticate_socket(self: Arc<Self>, socket: ClientSocket, address: SocketAddr) {
         let handshake = Box::pin(async {
+            // Only the first step waits in the queue. Otherwise every handshake of a storm would
+            // start before the first one ends, and most would time out half done.
+            let hello = async { timeout(HANDSHAKE_TIMEOUT, wait_for_hello(&socket)).await };
+            self.authentication_scheduler.run_queued(hello).await??;
             let trust = self.trust.get_current();
             timeout(HANDSHAKE_TIMEOUT, accept_client(&trust.client_tls, socket)).await?
         });
-        let (stream, chain) = match self.authentication_scheduler.run_queued(handshake).await {
+        let (stream, chain) = match handshake.await {
             Ok(accepted) => accepted,
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 return self.log_rejection(address, &error.to_string());

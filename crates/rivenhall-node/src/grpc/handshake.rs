@@ -8,7 +8,7 @@ use rivenhall_api::{
     StreamSocket, accept_cleartext,
 };
 use rustls::pki_types::CertificateDer;
-use tokio::io::{AsyncWriteExt, Interest, Ready};
+use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
@@ -50,6 +50,15 @@ impl<S: StreamSocket> AcceptedStream for TlsStream<ReadAheadSocket<S>> {
     }
 }
 
+/// Waits for the client's first bytes. Fails if it has left since, so that it costs no key exchange.
+pub(super) async fn wait_for_hello(socket: &ClientSocket) -> io::Result<()> {
+    let readiness = match socket {
+        ClientSocket::Tcp(socket) => socket.ready(Interest::READABLE).await?,
+        ClientSocket::Unix(socket) => socket.ready(Interest::READABLE).await?,
+    };
+    if readiness.is_read_closed() { Err(io::ErrorKind::ConnectionAborted.into()) } else { Ok(()) }
+}
+
 /// An error of the kind `InvalidData` is a rejection of the client.
 pub(super) async fn accept_client(
     tls: &ClientTls,
@@ -57,7 +66,6 @@ pub(super) async fn accept_client(
 ) -> io::Result<(Box<dyn AcceptedStream>, CertificateChain)> {
     match socket {
         ClientSocket::Tcp(socket) => {
-            check_open(socket.ready(Interest::READABLE).await?)?;
             socket.set_nodelay(true)?;
             let (stream, chain) = accept_tls(&tls.tcp_acceptor, socket).await?;
             Ok((Box::new(stream), chain))
@@ -70,18 +78,12 @@ async fn accept_local_client(
     tls: &ClientTls,
     socket: UnixStream,
 ) -> io::Result<(Box<dyn AcceptedStream>, CertificateChain)> {
-    check_open(socket.ready(Interest::READABLE).await?)?;
     rustix::net::sockopt::set_socket_send_buffer_size(&socket, UNIX_SEND_BUFFER_BYTES)?;
     let (stream, chain) = accept_tls(&tls.unix_acceptor, socket).await?;
     if stream.get_ref().1.alpn_protocol() == Some(CLEARTEXT_PROTOCOL) {
         return Ok((Box::new(accept_cleartext(stream).await?), chain));
     }
     Ok((Box::new(stream), chain))
-}
-
-/// A client that has left while it waited in the queue costs no key exchange and no signature.
-fn check_open(readiness: Ready) -> io::Result<()> {
-    if readiness.is_read_closed() { Err(io::ErrorKind::ConnectionAborted.into()) } else { Ok(()) }
 }
 
 async fn accept_tls<S: StreamSocket>(

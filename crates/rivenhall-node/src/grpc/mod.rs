@@ -35,6 +35,7 @@ mod service;
 mod submission;
 mod subscribe;
 mod tls;
+mod verifier_cache;
 
 use std::sync::Arc;
 

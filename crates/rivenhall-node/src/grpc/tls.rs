@@ -13,6 +13,7 @@ use rustls::{RootCertStore, ServerConfig};
 use tokio_rustls::TlsAcceptor;
 
 use super::authorization::{Caller, DenialLog};
+use super::verifier_cache::CachingVerifier;
 use crate::certificate::SerialNumber;
 use crate::permissions::{ClientName, ClientsFile};
 
@@ -53,6 +54,7 @@ impl ClientTls {
         )
         .build()
         .map_err(|error| rustls::Error::General(error.to_string()))?;
+        let verifier = Arc::new(CachingVerifier::new(verifier));
         let mut config = create_config_builder(ServerConfig::builder_with_provider)
             .with_client_cert_verifier(verifier.clone())
             .with_single_cert(chain, key)?;
