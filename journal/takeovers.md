@@ -55,6 +55,14 @@ Nothing was measured across regions.
 - **The model** of the production replica finds no fork with a handover on two branches (59,808 states), or with two writers on one (160,365).
   Two writers on two branches did not finish in 6 minutes. The first such search was vacuous, because the rate limit refused the second
   announcement; the property that both writers get a quorum showed that.
+- **The first backoff was wrong.** It also applied to a node's own chain, and reached 32 times. A model tester let one node flap, and killed its
+  sibling between an announcement and its handover: the healthy node refused every publish for 32 s, and the next time for 64 s. Only one side of a
+  contention has to back off. So the own chain has none, nor has a disconnected node's announcement, and the limit is 8 times.
+- **A healthy sibling was taken over** for expiring a producer 20 s later, by its own clock. For producers, the holder must now be disconnected.
+- **The same tester's failover times,** with round trips of 40 to 120 ms, against 5fc7d67: a kill 0.65 s against 1.7 s, a pause 1.5 against 1.1, and
+  a kill with an immediate restart 2.2 in both. Cuts were equal too: 1.1 to 1.7 s for a whole host, 3.1 s for the peers alone, and over 6.3 s for a host that cannot receive.
+- **A cost:** a superseded node publishes nothing until it has delivered the handover and its dependencies. Behind a link of 300 kB/s, it refused
+  for all of 15 s, where 5fc7d67 gave a receipt after 8 s.
 
 ## Open
 

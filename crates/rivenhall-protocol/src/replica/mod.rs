@@ -588,7 +588,7 @@ impl Replica {
             let freshness = self.status_view().get_freshness();
             let demand = Demand {
                 now,
-                holders: self.retention.list_holding_siblings(&self.state),
+                holders: self.retention.list_holding_siblings(&self.peers, &self.state),
                 awaited_siblings: self.batcher.awaited_siblings(),
                 is_current: freshness.staleness.is_none() && now < freshness.expires_at,
                 peers: &self.peers,

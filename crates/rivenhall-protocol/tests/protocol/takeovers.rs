@@ -430,3 +430,55 @@ fn o6_idle_stream_stays_open_and_loses_its_lease() {
     cluster.run_for(STEP);
     assert!(has_receipt(&mut cluster.nodes[0], 1));
 }
+
+/// Its firm has no other node that publishes meanwhile.
+#[test]
+fn o6_earlier_takeovers_delay_no_reopening() {
+    let fixture = Fixture::with_firms(4, 2);
+    let mut cluster = create_cluster(4, 2);
+    for round in (1..10).step_by(2) {
+        cluster.nodes[0].receive_frame(1, &fixture.announce_writer(0, 1, round));
+        run_without(&mut cluster, 1, 2 * SECOND + 4 * STEP);
+        assert_eq!(cluster.nodes[0].replica.phase(), Phase::Active, "round {round}");
+    }
+}
+
+/// A slow node gets more time for each opening, and a dead one does not.
+#[test]
+fn o5_overdue_announcement_has_a_backoff_only_while_its_signer_is_connected() {
+    let fixture = Fixture::with_firms(4, 2);
+    for (is_connected, expected_count) in [(true, 2), (false, 4)] {
+        let mut cluster = create_cluster(4, 2);
+        if !is_connected {
+            cluster.nodes[1].replica.handle_disconnected(NodeId(0));
+        }
+        for round in (1..8).step_by(2) {
+            cluster.nodes[1].receive_frame(2, &fixture.announce_writer(0, 0, round));
+            run_without(&mut cluster, 0, 5 * SECOND);
+        }
+        assert_eq!(count_takeovers(&cluster.nodes[1]), expected_count);
+    }
+}
+
+/// The clock of node 0 has not expired the producer yet, so that node has nothing to send.
+#[test]
+fn o5_expired_producer_causes_a_takeover_only_of_a_disconnected_sibling() {
+    let fixture = Fixture::with_limits(4, 2, Limits { max_producers: 16, ..Limits::default() });
+    let mut cluster = Cluster::new(&fixture);
+    let producer = ProducerName::new_unnamed(1, [0; 16]);
+    cluster.nodes[1].submit_messages(
+        1,
+        &[create_message(producer.as_str(), 1, "a")],
+        Cursor::default(),
+    );
+    for _ in 0..45 {
+        let node = &mut cluster.nodes[1];
+        node.replica.handle_wall_clock(node.now, 86_400_000 + node.now.as_millis() as u64);
+        node.advance_replica();
+        cluster.run_for(5 * SECOND);
+    }
+    assert_eq!(count_takeovers(&cluster.nodes[1]), 0);
+    cluster.nodes[1].replica.handle_disconnected(NodeId(0));
+    run_without(&mut cluster, 0, 6 * SECOND);
+    assert_eq!(count_takeovers(&cluster.nodes[1]), 1);
+}

@@ -215,9 +215,13 @@ impl Retention {
     }
 
     /// D4, O5: the siblings that keep this node's chain near one of its limits.
-    pub(super) fn list_holding_siblings(&self, state: &DurableState) -> Vec<NodeId> {
+    pub(super) fn list_holding_siblings(&self, peers: &Peers, state: &DurableState) -> Vec<NodeId> {
         let limits = state.list_limit_usage(state.node(), LimitUsage::WARNING_PERCENT);
-        limits.chain(self.find_digest_limit(state)).filter_map(|usage| usage.holder).collect()
+        // A running sibling expires producers by its own clock, which may do so minutes later.
+        let find_holder = |usage: LimitUsage| {
+            usage.holder.filter(|&it| usage.kind != LimitKind::Producers || !peers[it].is_connected)
+        };
+        limits.chain(self.find_digest_limit(state)).filter_map(find_holder).collect()
     }
 
     /// Who keeps a full node from freeing space. While there is space, whoever is seconds behind.

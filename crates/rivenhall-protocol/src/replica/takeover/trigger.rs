@@ -1,7 +1,8 @@
 //! O5, O6: when this node announces an incarnation of one chain of its firm.
 //!
 //! A takeover ends every stream of the superseded node. So time counts only while this node is
-//! current itself, and each attempt doubles the chain's timeouts.
+//! current itself, and each attempt doubles the chain's timeouts. A node's own chain has no backoff:
+//! it cannot publish meanwhile, and its siblings' backoff lets it win.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,8 +12,8 @@ use crate::replica::peers::Peers;
 use crate::state::DurableState;
 use crate::types::ids::{Incarnation, NodeId};
 
-/// The longest timeout is then 64 s.
-const MAX_BACKOFF_EXPONENT: u32 = 5;
+/// An overdue opening then blocks a producer for 16 s, about half of the clients' default timeout.
+const MAX_BACKOFF_EXPONENT: u32 = 3;
 /// The backoff ends once the chain has given no cause for this long.
 const BACKOFF_RESET_DURATION: Duration = Duration::from_secs(60);
 
@@ -45,13 +46,13 @@ enum Cause {
 }
 
 impl Cause {
-    fn get_timeout(self, backoff_factor: u32) -> Duration {
+    fn get_timeout(self) -> Duration {
         match self {
-            Self::Reopening => Duration::from_millis(250) * (backoff_factor - 1),
-            Self::Fork | Self::Silence(_) => Duration::from_millis(500) * backoff_factor,
-            Self::Overdue(_) => Duration::from_secs(2) * backoff_factor,
+            Self::Reopening => Duration::ZERO,
+            Self::Fork | Self::Silence(_) => Duration::from_millis(500),
+            Self::Overdue(_) => Duration::from_secs(2),
             // A running sibling sends an empty batch within 1 s.
-            Self::Holding(_) => Duration::from_secs(5) * backoff_factor,
+            Self::Holding(_) => Duration::from_secs(5),
         }
     }
 }
@@ -88,16 +89,19 @@ impl Trigger {
         }
         let previous = self.cause.filter(|(it, _)| *it == cause && can_judge(chain, demand, state));
         let duration = previous.map_or(Duration::ZERO, |(_, duration)| duration + elapsed);
-        let timeout =
-            cause.get_timeout(1 << self.backoff_exponent) * state.committee().period_factor();
+        let has_backoff = chain != state.node()
+            && match cause {
+                // More time cannot help a dead node.
+                Cause::Overdue(it) => demand.peers[it.get_writer().unwrap_or(chain)].is_connected,
+                // A dead node needs a handover for each release. Only the first interrupts anybody.
+                Cause::Holding(_) => !state.get_chain(chain).is_handed_over(),
+                _ => true,
+            };
+        let backoff_factor = if has_backoff { 1 << self.backoff_exponent } else { 1 };
+        let timeout = cause.get_timeout() * backoff_factor * state.committee().period_factor();
         let is_due = duration >= timeout && can_judge(chain, demand, state);
         self.cause = (!is_due).then_some((cause, duration));
-        // A dead node needs a handover for each release, and those after the first interrupt nobody.
-        let is_repeated =
-            matches!(cause, Cause::Holding(_)) && state.get_chain(chain).is_handed_over();
-        if is_repeated {
-            self.backoff_exponent = 0;
-        } else if is_due {
+        if is_due && has_backoff {
             self.backoff_exponent = MAX_BACKOFF_EXPONENT.min(self.backoff_exponent + 1);
         }
         is_due
