@@ -1,7 +1,7 @@
 //! WAN emulation without kernel support: a TCP and UDP proxy between each pair of nodes.
 //!
-//! The proxy cannot read TLS, so the listening port identifies the dialer: there is one listener
-//! per ordered pair, and each node gets a committee file with its own proxy addresses.
+//! The proxy cannot read TLS, so each node gets a committee file with its own proxy addresses. The port
+//! identifies the target, and the loopback address the dialer. That takes one listener per node.
 
 mod datagrams;
 mod link;
@@ -10,8 +10,9 @@ mod proxy;
 mod tests;
 
 use std::{
+    collections::HashMap,
     io,
-    net::{Ipv4Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
     sync::Arc,
 };
 
@@ -19,7 +20,7 @@ use anyhow::{Context, Result};
 use rand::{SeedableRng, rngs::SmallRng};
 use serde::Deserialize;
 use tokio::{
-    net::{TcpListener, UdpSocket},
+    net::{TcpListener, TcpSocket, UdpSocket},
     sync::watch,
     task::JoinSet,
     time::Instant,
@@ -31,6 +32,12 @@ use self::{
     link::Uplink,
     proxy::{Link, WINDOW_BYTES, proxy_connection},
 };
+
+/// What node 0 dials.
+const FIRST_PROXY_IP: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
+const LOOPBACK_DEVICE: Option<&[u8]> = Some(b"lo");
+/// All other nodes may dial at once.
+const LISTEN_BACKLOG: u32 = 1024;
 
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -74,32 +81,32 @@ impl Wan {
         let mut rng = SmallRng::seed_from_u64(seed);
         let mut peer_addresses = vec![node_addresses.to_vec(); node_count];
         let mut listeners = JoinSet::new();
-        for dialer in 0..node_count {
-            for target in (0..node_count).filter(|&target| target != dialer) {
-                let (listener, socket) = bind_port().await.with_context(|| {
-                    format!("cannot bind the proxy from node {dialer} to node {target}")
-                })?;
-                peer_addresses[dialer][target] = listener.local_addr()?;
-                listeners.spawn(accept_connections(
-                    listener,
-                    node_addresses[target],
-                    links[dialer][target].clone(),
-                    links[target][dialer].clone(),
-                    SmallRng::from_rng(&mut rng),
-                ));
-                let (address, link) = (node_addresses[target], links[dialer][target].clone());
-                let rng = SmallRng::from_rng(&mut rng);
-                listeners.spawn(async move {
-                    proxy_datagrams(socket, address, &link, rng).await.into()
-                });
+        for (target, &address) in node_addresses.iter().enumerate() {
+            let (listener, socket) = bind_port()
+                .await
+                .with_context(|| format!("cannot bind the proxy of node {target}"))?;
+            let port = listener.local_addr()?.port();
+            let mut routes = Vec::new();
+            for dialer in (0..node_count).filter(|&dialer| dialer != target) {
+                let proxy_ip = Ipv4Addr::from_bits(FIRST_PROXY_IP.to_bits() + dialer as u32);
+                peer_addresses[dialer][target] = (proxy_ip, port).into();
+                let link_pair = [&links[dialer][target], &links[target][dialer]].map(Arc::clone);
+                routes.push((IpAddr::from(proxy_ip), node_addresses[dialer].port(), link_pair));
             }
+            let sources = routes.iter().map(|(_, port, [link, _])| (*port, link.clone())).collect();
+            let dialers = routes.into_iter().map(|(ip, _, links)| (ip, links)).collect();
+            let [stream_rng, datagram_rng] = [(); 2].map(|()| SmallRng::from_rng(&mut rng));
+            listeners.spawn(accept_connections(listener, address, dialers, stream_rng));
+            listeners.spawn(async move {
+                proxy_datagrams(socket, address, sources, datagram_rng).await.into()
+            });
         }
         Ok(Self { links, peer_addresses, listeners })
     }
 
-    /// Per pair of nodes: two listeners, two UDP sockets, and the two sockets of its connection.
+    /// A listener and a UDP socket per node, and two sockets per connection.
     pub(crate) fn count_file_descriptors(node_count: usize) -> usize {
-        3 * node_count * (node_count - 1)
+        node_count * (node_count + 1)
     }
 
     /// The address at which `dialer` reaches each node.
@@ -129,24 +136,28 @@ impl Wan {
     }
 }
 
-/// Binds a port that is free for both protocols.
+/// Binds a port that is free for both protocols, on all addresses of the loopback device.
 async fn bind_port() -> io::Result<(TcpListener, UdpSocket)> {
     loop {
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+        let listener = TcpSocket::new_v4()?;
+        listener.bind_device(LOOPBACK_DEVICE)?;
+        listener.bind((Ipv4Addr::UNSPECIFIED, 0).into())?;
+        let listener = listener.listen(LISTEN_BACKLOG)?;
         let socket = match UdpSocket::bind(listener.local_addr()?).await {
             Err(error) if error.kind() == io::ErrorKind::AddrInUse => continue,
             result => result?,
         };
+        socket.bind_device(LOOPBACK_DEVICE)?;
         rustix::net::sockopt::set_socket_recv_buffer_size(&socket, WINDOW_BYTES)?;
         return Ok((listener, socket));
     }
 }
 
+/// `dialers` has each dialer's outbound and inbound link, by the address that it dials.
 async fn accept_connections(
     listener: TcpListener,
     target_address: SocketAddr,
-    outbound: Arc<Link>,
-    inbound: Arc<Link>,
+    dialers: HashMap<IpAddr, [Arc<Link>; 2]>,
     mut rng: SmallRng,
 ) -> anyhow::Error {
     let mut connections = JoinSet::new();
@@ -158,6 +169,8 @@ async fn accept_connections(
                 return anyhow::Error::new(error).context(context);
             }
         };
+        let links = dialer.local_addr().ok().and_then(|address| dialers.get(&address.ip()));
+        let Some([outbound, inbound]) = links else { continue };
         // Connection errors are expected: the fault schedule kills nodes.
         while connections.try_join_next().is_some() {}
         connections.spawn(proxy_connection(
