@@ -6,6 +6,12 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use tokio::net::TcpSocket;
+
+/// A socket of the family of `address`.
+pub fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
+}
 
 /// Returns the first connection that `connect` completes. It starts with the next address after a
 /// failure or a delay, so that every address has at least half of `timeout`. The caller enforces

@@ -15,6 +15,7 @@ mod monitored_channel;
 mod node_dialer;
 mod profile;
 mod socket;
+mod socket_options;
 mod status_report;
 pub mod tls;
 mod transport;
@@ -26,13 +27,14 @@ pub use codec::BoundedMessage;
 pub use committee_file::{CommitteeFile, CommitteeFileError, FirmEntry, NodeEntry};
 pub use connector::{ConnectError, Connector, describe_error};
 pub use convert::{decode_cursor, decode_digest, decode_node_id, encode_cursor};
-pub use dial::race_addresses;
+pub use dial::{create_socket, race_addresses};
 pub use file::{FileError, load_toml, read_text, resolve_path, save_toml};
 pub use grpc_client::{CommitteeMetadata, GrpcClient, SubscribeResponses, check_status};
 pub use input_monitor::{InputMonitor, InputSample, ReportScope};
 pub use monitored_channel::MonitoredChannel;
 pub use profile::{NodeEndpoint, Profile};
 pub use socket::{ReadAheadSocket, StreamSocket};
+pub use socket_options::{open_receive_window, set_socket_option};
 pub use status_report::{ArchiveReport, BlockerReport, MemberReport, StatusReport};
 pub use transport::{
     COMMITTEE_DIGEST_KEY, EARLIEST_CURSOR_KEY, MAX_DEPENDENCY_TIMEOUT, MAX_HTTP2_FRAME_BYTES,

@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rivenhall_protocol::NodeId;
 use tokio::io::AsyncBufReadExt;
-use tokio::net::{TcpStream, UnixStream, lookup_host};
+use tokio::net::{UnixStream, lookup_host};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
@@ -123,7 +123,9 @@ impl NodeDialer {
         node: NodeId,
         address: SocketAddr,
     ) -> io::Result<TlsStream<ReadAheadSocket>> {
-        let result = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
+        let socket = crate::create_socket(address)?;
+        crate::open_receive_window(&socket);
+        let result = timeout(CONNECT_TIMEOUT, socket.connect(address)).await;
         let socket = result.map_err(|_| create_timeout_error(CONNECT_TIMEOUT))??;
         socket.set_nodelay(true)?;
         self.run_handshake(async {

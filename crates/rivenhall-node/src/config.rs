@@ -17,7 +17,7 @@ use crate::error::{NodeError, Result};
 /// A smaller value is a mistake in the unit.
 const MIN_STORAGE_SIZE: ByteSize = ByteSize::mib(1);
 /// The largest default payload once a second. A lower value is probably a count of messages.
-const MIN_GUARANTEED_RATE: ByteSize = ByteSize::mib(1);
+const MIN_RATE: ByteSize = ByteSize::mib(1);
 
 /// An interval adds to every message's latency, so a larger value is a mistake in the unit.
 const MAX_INTERVAL: Duration = Duration::from_secs(1);
@@ -56,7 +56,7 @@ pub struct NodeConfig {
     pub archive: Option<ArchiveConfig>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct NetworkConfig {
     /// The kernel's name of the TCP congestion control for peer connections. `None` selects BBR
@@ -66,6 +66,14 @@ pub struct NetworkConfig {
     /// of loss their retransmissions. It is 0 because parity costs bytes and CPU; raise it if loss
     /// comes in short episodes (`journal/packet-loss.md`).
     pub min_loss_per_mille: u8,
+    /// Per second, for each connection to another region, and for all datagrams together.
+    pub max_remote_rate: ByteSize,
+}
+
+impl Default for NetworkConfig {
+    fn default() -> Self {
+        Self { congestion_control: None, min_loss_per_mille: 0, max_remote_rate: ByteSize::mib(64) }
+    }
 }
 
 /// Behind a proxy or address translation, these differ from the addresses that others dial.
@@ -305,10 +313,13 @@ impl NodeConfig {
             let rule = format!("expected at least {minimum}");
             return Err(InvalidInput::new("protocol.unnamed_producer_lifetime", lifetime, rule));
         }
-        if self.protocol.guaranteed_rate < MIN_GUARANTEED_RATE {
-            let (rate, rule) =
-                (self.protocol.guaranteed_rate, format!("expected at least {MIN_GUARANTEED_RATE}"));
-            return Err(InvalidInput::new("protocol.guaranteed_rate", rate, rule));
+        for (key, rate) in [
+            ("protocol.guaranteed_rate", self.protocol.guaranteed_rate),
+            ("network.max_remote_rate", self.network.max_remote_rate),
+        ] {
+            if rate < MIN_RATE {
+                return Err(InvalidInput::new(key, rate, format!("expected at least {MIN_RATE}")));
+            }
         }
         for (parameter, interval) in [
             ("protocol.batch_interval", self.protocol.batch_interval),

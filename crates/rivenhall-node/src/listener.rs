@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use rivenhall_api::create_socket;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -21,10 +22,6 @@ const LISTEN_BACKLOG: u32 = 4096;
 
 /// `accept` fails immediately and repeatedly while the process is out of file descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_secs(1);
-
-pub(crate) fn create_socket(address: SocketAddr) -> std::io::Result<TcpSocket> {
-    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
-}
 
 /// A node's three listening sockets.
 pub(crate) struct Ports {

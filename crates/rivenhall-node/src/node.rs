@@ -102,6 +102,7 @@ impl Node {
         let transport = TransportConfig {
             committee: committee.clone(),
             node,
+            is_remote: regions.iter().map(|region| *region != regions[node.index()]).collect(),
             socket_options: SocketOptions::new(&start_config.network, &peer_socket)?,
             endpoint: Endpoint::new(&start_config, &regions).into(),
             trust: trust.clone(),

@@ -25,7 +25,14 @@ class LedgerError(Exception):
 
 def connect_database(conninfo: str) -> Connection:
     connection = psycopg.connect(
-        conninfo, autocommit=True, connect_timeout=10, client_encoding="UTF8"
+        conninfo,
+        autocommit=True,
+        connect_timeout=10,
+        client_encoding="UTF8",
+        # The system's defaults take 15 minutes to 2 hours to detect a silent server.
+        keepalives_idle=10,
+        keepalives_interval=5,
+        tcp_user_timeout=30_000,
     )
     if (encoding := connection.info.parameter_status("server_encoding")) not in SUPPORTED_ENCODINGS:
         connection.close()

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rivenhall_protocol::{MAX_REQUESTS_PER_PEER, NodeId, Refetched};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use super::datagram::Path;
@@ -15,7 +15,7 @@ use super::error::ConnectionError;
 use super::heartbeat::Heartbeat;
 use super::send_queue::{LiveQueue, PeerSender};
 use super::tls::PeerStream;
-use super::{PeerEvent, Transport, reader, writer};
+use super::{PeerEvent, Transport, reader, window, writer};
 use crate::error::NodeError;
 
 /// What the tasks of one connection share.
@@ -26,6 +26,8 @@ pub(super) struct Connection {
     pub(super) heartbeat: Mutex<Heartbeat>,
     /// A duplicate, for the socket's options and statistics.
     pub(super) socket: TcpStream,
+    /// Signals that the writer has had a live batch.
+    pub(super) batch_notify: Notify,
     /// `None` if the peer uses only TCP.
     pub(super) datagram_path: Option<Path>,
 }
@@ -54,9 +56,12 @@ pub(super) async fn run_connection(
         live,
         heartbeat: Mutex::new(Heartbeat::new(&transport.config.committee)),
         socket,
+        batch_notify: Notify::new(),
         datagram_path: Path::new(&transport.config, peer, &stream),
     });
-    let bbr_restarts = transport.config.socket_options.restart_bbr_periodically(&connection.socket);
+    if transport.config.is_remote[peer.index()] {
+        transport.config.socket_options.configure_remote(&connection.socket);
+    }
     // Two tasks, so that an outgoing ack does not wait while an incoming batch is hashed.
     let (read_half, write_half) = tokio::io::split(stream);
     let supervisor = &transport.supervisor;
@@ -70,7 +75,8 @@ pub(super) async fn run_connection(
         joined = reader => joined,
         joined = writer => joined,
         result = send_heartbeats(&connection) => Ok(result),
-        never = bbr_restarts => match never {},
+        never = window::restart_bbr_periodically(&connection) => match never {},
+        never = window::grow_window_when_small(&connection) => match never {},
     };
     match joined {
         Ok(Err(error)) => error,

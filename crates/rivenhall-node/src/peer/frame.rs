@@ -8,6 +8,7 @@
 //! | 3          | keepalive | `u32` zero                                  |
 //! | 4          | ack       | `u32` length, then a compact ack            |
 //! | 5          | timestamp | `u32` milliseconds on the writer's clock    |
+//! | 6          | padding   | `u32` length, then that many ignored bytes  |
 
 use std::io::{self, IoSlice};
 
@@ -31,6 +32,7 @@ pub(super) enum FrameHeader {
     Pong { nonce: u32 },
     Keepalive,
     Timestamp { time_ms: u32 },
+    Padding { size_bytes: u32 },
 }
 
 pub(super) async fn read_header(
@@ -41,7 +43,7 @@ pub(super) async fn read_header(
     stream.read_exact(&mut bytes).await?;
     let [kind, value @ ..] = bytes;
     match (kind, u32::from_be_bytes(value)) {
-        (0 | 4, size_bytes) if size_bytes as usize > max_frame_bytes => {
+        (0 | 4 | 6, size_bytes) if size_bytes as usize > max_frame_bytes => {
             Err(ConnectionError::FrameSize { size_bytes, max_frame_bytes })
         }
         (0, size_bytes) => Ok(FrameHeader::Message { size_bytes }),
@@ -50,6 +52,7 @@ pub(super) async fn read_header(
         (3, 0) => Ok(FrameHeader::Keepalive),
         (4, size_bytes) => Ok(FrameHeader::CompactAck { size_bytes }),
         (5, time_ms) => Ok(FrameHeader::Timestamp { time_ms }),
+        (6, size_bytes) => Ok(FrameHeader::Padding { size_bytes }),
         _ => Err(ConnectionError::FrameKind(kind)),
     }
 }
@@ -101,6 +104,7 @@ impl<S: AsyncWrite + Unpin> FrameWriter<S> {
             FrameHeader::Keepalive => (3, 0),
             FrameHeader::CompactAck { size_bytes } => (4, size_bytes),
             FrameHeader::Timestamp { time_ms } => (5, time_ms),
+            FrameHeader::Padding { size_bytes } => (6, size_bytes),
         };
         let mut bytes = [kind; 5];
         bytes[1..].copy_from_slice(&value.to_be_bytes());
@@ -117,6 +121,15 @@ impl<S: AsyncWrite + Unpin> FrameWriter<S> {
         let body = self.ack_encoder.encode_ack(ack);
         self.write_frame(FrameHeader::CompactAck { size_bytes: body.size_bytes() as u32 }, body)
             .await
+    }
+
+    pub(super) fn push_padding(&mut self, size_bytes: usize) {
+        static ZEROS: [u8; FLUSH_THRESHOLD_BYTES] = [0; _];
+        for offset in (0..size_bytes).step_by(ZEROS.len()) {
+            let payload = Bytes::from_static(&ZEROS[..ZEROS.len().min(size_bytes - offset)]);
+            let header = FrameHeader::Padding { size_bytes: payload.len() as u32 };
+            self.push_frame(header, Encoded { payload, ..Encoded::default() });
+        }
     }
 
     async fn write_frame(&mut self, header: FrameHeader, body: Encoded) -> io::Result<()> {

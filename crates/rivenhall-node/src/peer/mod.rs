@@ -20,6 +20,7 @@ mod sources;
 mod tls;
 mod verifier;
 mod versions;
+mod window;
 mod writer;
 
 use std::sync::Arc;
@@ -68,7 +69,7 @@ pub(crate) enum PeerEvent {
     RoundTrip(NodeId, Duration),
     /// A frame has been arriving for another [`LATE_INPUT_DELAY`].
     SlowFrame(NodeId),
-    /// What the peer's datagrams held besides messages, such as parity.
+    /// What the peer sent besides messages, such as parity and padding.
     Overhead {
         peer: NodeId,
         size_bytes: u64,
@@ -89,6 +90,8 @@ pub(crate) struct ReceivedMessage {
 pub(crate) struct TransportConfig {
     pub(crate) committee: Arc<Committee>,
     pub(crate) node: NodeId,
+    /// By node, whether it is in another region.
+    pub(crate) is_remote: Vec<bool>,
     pub(crate) socket_options: SocketOptions,
     pub(crate) endpoint: Arc<Endpoint>,
     pub(crate) trust: SharedTrust,
@@ -101,6 +104,7 @@ struct Transport {
     config: TransportConfig,
     started_at: Instant,
     dial_permits: Semaphore,
+    padding_permits: Semaphore,
     store: StoreReader,
     archive_permits: Arc<Semaphore>,
     read_failure_limiter: Mutex<LogLimiter>,
@@ -129,6 +133,7 @@ pub(crate) fn start_transport(
         config,
         started_at: Instant::now(),
         dial_permits: Semaphore::new(MAX_DIAL_COUNT),
+        padding_permits: Semaphore::new(window::MAX_PADDING_COUNT),
         store,
         archive_permits: Semaphore::new(MAX_ARCHIVE_READS).into(),
         read_failure_limiter: Mutex::default(),

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::try_unfold;
 use rivenhall_protocol::{AckDecoder, PeerMessage, UnverifiedMessage};
-use tokio::io::ReadHalf;
+use tokio::io::{AsyncReadExt, ReadHalf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
@@ -67,6 +67,9 @@ async fn read_frame(
     let max_frame_bytes = connection.transport.config.committee.max_frame_bytes();
     let header = read_header(stream, max_frame_bytes).await?;
     record_input();
+    if let FrameHeader::Padding { size_bytes } = header {
+        tokio::io::copy(&mut stream.take(size_bytes.into()), &mut tokio::io::sink()).await?;
+    }
     let (FrameHeader::Message { size_bytes } | FrameHeader::CompactAck { size_bytes }) = header
     else {
         return Ok(Frame::Heartbeat(header));
@@ -111,6 +114,11 @@ async fn handle_bundle(
                 if let Some(round_trip) = round_trip {
                     transport.send_event(PeerEvent::RoundTrip(peer, round_trip)).await;
                 }
+            }
+            Ok(Frame::Heartbeat(FrameHeader::Padding { size_bytes })) => {
+                transport
+                    .send_event(PeerEvent::Overhead { peer, size_bytes: size_bytes.into() })
+                    .await;
             }
             Ok(Frame::Heartbeat(_)) => {}
             // The last messages before a close are still valid.

@@ -31,6 +31,8 @@ pub(super) struct LiveFrames {
     pub(super) heartbeat: Option<FrameHeader>,
     pub(super) pong_nonce: Option<u32>,
     pub(super) messages: SendQueue,
+    /// Follows the messages.
+    pub(super) padding_bytes: usize,
 }
 
 #[derive(Default)]
@@ -48,6 +50,12 @@ impl LiveQueue {
 
     pub(super) fn send_pong(&self, nonce: u32) {
         self.frames.lock().pong_nonce = Some(nonce);
+        self.notify.notify_one();
+    }
+
+    /// Replaces the padding that the writer has not taken.
+    pub(super) fn send_padding(&self, size_bytes: usize) {
+        self.frames.lock().padding_bytes = size_bytes;
         self.notify.notify_one();
     }
 

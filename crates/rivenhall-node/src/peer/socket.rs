@@ -3,7 +3,6 @@
 //! The options are set before a connection is established. A socket that starts with BBR keeps
 //! pacing its packets on some kernels, whatever replaces it.
 
-use std::convert::Infallible;
 use std::fmt::Display;
 use std::io;
 use std::net::SocketAddr;
@@ -11,68 +10,72 @@ use std::os::fd::{AsFd, AsRawFd};
 use std::sync::Once;
 use std::time::Duration;
 
+use rivenhall_api::{create_socket, open_receive_window, set_socket_option};
 use rivenhall_protocol::InvalidInput;
-use rustix::net::sockopt::set_tcp_congestion;
+use rustix::net::sockopt::{set_socket_send_buffer_size, set_tcp_congestion};
 use tokio::net::TcpStream;
 
+use super::window::MAX_WINDOW_BYTES;
 use crate::config::NetworkConfig;
-use crate::listener::create_socket;
 
 /// Loss-based algorithms cannot fill a long link that loses packets.
 const BBR: &str = "bbr";
-/// Below the 10 s after which BBR measures the round trip again.
-const BBR_RESTART_INTERVAL: Duration = Duration::from_secs(8);
-/// The most that a sender has in flight with Linux's default limits.
-const RECEIVE_WINDOW_BYTES: libc::c_int = 4 << 20;
+/// Values of `tcpi_ca_state` in `linux/tcp.h`.
+const TCP_CA_RECOVERY: u8 = 3;
+const TCP_CA_LOSS: u8 = 4;
 /// A third of a second at 100 kB/s. Bytes in flight do not count.
-const MAX_UNSENT_BYTES: libc::c_int = 32 << 10;
+pub(super) const MAX_UNSENT_BYTES: libc::c_int = 32 << 10;
 
 pub(crate) struct SocketOptions {
     /// `None` leaves the system's default.
     congestion_control: Option<String>,
+    /// In bytes per second.
+    pub(super) max_remote_rate: u64,
+    can_enlarge_send_buffer: bool,
     failure_warning: Once,
 }
 
 impl SocketOptions {
     /// Applies `config` to `listener`, whose connections inherit it.
-    pub(crate) fn new(
-        config: &NetworkConfig,
-        listener: &(impl AsFd + AsRawFd),
-    ) -> Result<Self, InvalidInput> {
+    pub(crate) fn new(config: &NetworkConfig, listener: &impl AsFd) -> Result<Self, InvalidInput> {
         open_receive_window(listener);
         limit_unsent_bytes(listener);
         let name = config.congestion_control.as_deref().unwrap_or(BBR);
+        let create_options = |congestion_control| Self {
+            congestion_control,
+            max_remote_rate: config.max_remote_rate.as_u64(),
+            can_enlarge_send_buffer: can_enlarge_send_buffer().unwrap_or(false),
+            failure_warning: Once::new(),
+        };
         let Err(error) = set_tcp_congestion(listener, name) else {
-            return Ok(Self {
-                congestion_control: Some(name.to_owned()),
-                failure_warning: Once::new(),
-            });
+            return Ok(create_options(Some(name.to_owned())));
         };
         let cause = format!("{error}; see `sysctl net.ipv4.tcp_allowed_congestion_control`");
         if config.congestion_control.is_some() {
             return Err(InvalidInput::new("network.congestion_control", name, cause));
         }
         tracing::warn!("cannot select {name}, so long links with loss will be slow: {cause}");
-        Ok(Self { congestion_control: None, failure_warning: Once::new() })
+        Ok(create_options(None))
     }
 
-    /// Every 10 s, BBR cuts its window to 4 packets for over 200 ms to drain the path's queue. A
-    /// stream below the path's capacity has built none, and only stalls. A restart resets that timer
-    /// and keeps the window (`journal/congestion-control.md`).
-    pub(super) async fn restart_bbr_periodically(&self, socket: impl AsFd) -> Infallible {
-        if self.congestion_control.as_deref() != Some(BBR) {
-            return std::future::pending().await;
-        }
-        // A new connection's minimum round trip is current.
-        let mut is_allowed = true;
-        loop {
-            if is_allowed {
-                // Selecting the current algorithm has no effect, and every kernel allows Reno.
-                self.log_failure(set_tcp_congestion(&socket, "reno"));
-                self.log_failure(set_tcp_congestion(&socket, BBR));
-            }
-            tokio::time::sleep(BBR_RESTART_INTERVAL).await;
-            is_allowed = read_statistics(&socket.as_fd()).is_ok_and(|it| it.allows_bbr_restart());
+    pub(super) fn uses_bbr(&self) -> bool {
+        self.congestion_control.as_deref() == Some(BBR)
+    }
+
+    /// Resets BBR's state. The window stays, unless a recovery has lowered it.
+    pub(super) fn restart_bbr(&self, socket: impl AsFd) {
+        // Selecting the current algorithm has no effect, and every kernel allows Reno.
+        self.log_failure(set_tcp_congestion(&socket, "reno"));
+        self.log_failure(set_tcp_congestion(&socket, BBR));
+    }
+
+    /// For a connection to another region. A failure affects only its speed.
+    pub(super) fn configure_remote(&self, socket: &impl AsFd) {
+        // A window that is kept describes the path as it was, so it must not leave in one burst.
+        let rate = self.max_remote_rate.try_into().unwrap_or(libc::c_int::MAX);
+        let _ = set_socket_option(socket, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, rate);
+        if self.can_enlarge_send_buffer {
+            let _ = set_socket_send_buffer_size(socket, MAX_WINDOW_BYTES);
         }
     }
 
@@ -101,39 +104,34 @@ impl SocketOptions {
     }
 }
 
-/// A connection that takes over from a failed relay would need five round trips to grow its window
-/// from 64 KiB. Raising the low-water mark enlarges the buffer, which takes no memory while empty.
-/// `SO_RCVBUF` would instead fix it at `net.core.rmem_max`, often 208 KiB.
-fn open_receive_window(socket: &impl AsRawFd) {
-    for value in [RECEIVE_WINDOW_BYTES, 1] {
-        // Without the first call the window only grows later. Without the second, reads would block.
-        if set_option(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, value).is_err() {
-            assert_eq!(
-                value, RECEIVE_WINDOW_BYTES,
-                "a socket that raised SO_RCVLOWAT can lower it"
-            );
-            return;
-        }
-    }
+/// The send buffer grows by itself only to the limit of `tcp_wmem`, and its bookkeeping counts against
+/// that. `SO_SNDBUF` allows twice its value, up to `wmem_max`, and ends the automatic growth.
+fn can_enlarge_send_buffer() -> Option<bool> {
+    let read_limit = |name: &str| -> Option<usize> {
+        let text = std::fs::read_to_string(format!("/proc/sys/net/{name}")).ok()?;
+        text.split_whitespace().last()?.parse().ok()
+    };
+    Some(2 * read_limit("core/wmem_max")?.min(MAX_WINDOW_BYTES) > read_limit("ipv4/tcp_wmem")?)
 }
 
 /// Keeps a slow link's backlog in the send queue, where a priority message can overtake it.
-fn limit_unsent_bytes(socket: &impl AsRawFd) {
+fn limit_unsent_bytes(socket: &impl AsFd) {
     // A failure affects only the latency of a saturated link.
-    let _ = set_option(socket, libc::SOL_TCP, libc::TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES);
+    let _ = set_socket_option(socket, libc::SOL_TCP, libc::TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES);
 }
 
-#[expect(unsafe_code, reason = "rustix has neither SO_RCVLOWAT nor TCP_NOTSENT_LOWAT")]
-fn set_option(
-    socket: &impl AsRawFd,
-    level: libc::c_int,
-    name: libc::c_int,
-    value: libc::c_int,
-) -> io::Result<()> {
-    let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
-    // SAFETY: the kernel reads `length` bytes at `pointer`, which are those of `value`.
-    let status = unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, pointer, length) };
-    if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct PacketCounts {
+    pub(super) sent_count: u64,
+    pub(super) lost_count: u64,
+}
+
+impl PacketCounts {
+    /// More loss than one packet in 16 is congestion or an outage. The margin keeps chance from
+    /// reaching that ratio in a small sample.
+    pub(super) fn is_congested(self) -> bool {
+        self.lost_count > 4 + self.sent_count / 16
+    }
 }
 
 /// The counts wrap.
@@ -147,13 +145,32 @@ pub(super) struct TcpStatistics {
     pub(super) queue_delay: Duration,
     pub(super) min_round_trip: Duration,
     pub(super) segment_bytes: usize,
+    /// The congestion window, and the part of it that is in use. Both count packets.
+    pub(super) window_count: usize,
+    pub(super) unacknowledged_count: usize,
+    pub(super) unsent_bytes: usize,
+    /// From a loss or a timeout.
+    pub(super) is_recovering: bool,
+    /// Before Linux 6.7, this is the only sign of a timeout.
+    pub(super) is_timed_out: bool,
 }
 
 impl TcpStatistics {
-    /// A restart takes the socket's minimum round trip, which is up to five minutes old. BBR's window
-    /// covers twice that time, so it collapses on a route that has become twice as long.
-    fn allows_bbr_restart(&self) -> bool {
-        self.queue_delay <= self.min_round_trip / 4
+    pub(super) fn window_bytes(&self) -> usize {
+        self.window_count * self.segment_bytes
+    }
+
+    /// A route that has become longer looks the same.
+    pub(super) fn has_queue(&self) -> bool {
+        self.queue_delay > self.min_round_trip / 4
+    }
+
+    /// Each retransmission counts as a loss.
+    pub(super) fn count_packets_since(&self, earlier: Self) -> PacketCounts {
+        PacketCounts {
+            sent_count: self.sent_count.wrapping_sub(earlier.sent_count).into(),
+            lost_count: self.retransmission_count.wrapping_sub(earlier.retransmission_count).into(),
+        }
     }
 }
 
@@ -177,25 +194,20 @@ pub(super) fn read_statistics(socket: &impl AsRawFd) -> io::Result<TcpStatistics
         queue_delay: Duration::from_micros(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into()),
         min_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
         segment_bytes: info.tcpi_snd_mss as usize,
+        window_count: info.tcpi_snd_cwnd as usize,
+        unacknowledged_count: info.tcpi_unacked as usize,
+        unsent_bytes: info.tcpi_notsent_bytes as usize,
+        is_recovering: info.tcpi_ca_state >= TCP_CA_RECOVERY,
+        is_timed_out: info.tcpi_ca_state == TCP_CA_LOSS,
     })
 }
 
 #[cfg(test)]
 mod tests {
-    use rustix::net::sockopt::{socket_recv_buffer_size, tcp_congestion};
+    use rustix::net::sockopt::{socket_recv_buffer_size, socket_send_buffer_size, tcp_congestion};
     use tokio::net::TcpListener;
 
     use super::*;
-
-    #[test]
-    fn bbr_is_not_restarted_with_an_outdated_minimum_round_trip() {
-        let verdicts = [(200, 10), (20, 10), (20, 80)].map(|(minimum_ms, increase_ms)| {
-            let [min_round_trip, queue_delay] =
-                [minimum_ms, increase_ms].map(Duration::from_millis);
-            TcpStatistics { min_round_trip, queue_delay, ..Default::default() }.allows_bbr_restart()
-        });
-        assert_eq!(verdicts, [true, false, false]);
-    }
 
     #[tokio::test]
     async fn both_ends_get_the_options_and_an_unknown_algorithm_is_an_error() {
@@ -216,6 +228,9 @@ mod tests {
         for socket in [dialed, listener.accept().await.unwrap().0] {
             assert_eq!(tcp_congestion(&socket).unwrap(), "reno");
             assert!(socket_recv_buffer_size(&socket).unwrap() >= 1 << 20);
+            let initial_bytes = socket_send_buffer_size(&socket).unwrap();
+            options.configure_remote(&socket);
+            assert!(socket_send_buffer_size(&socket).unwrap() >= initial_bytes);
         }
     }
 }

@@ -70,6 +70,10 @@ async fn write_live_frames(
     write_priority_messages(connection, stream).await?;
     let mut block = connection.datagram_path.as_ref().and_then(Path::start_block);
     for outgoing in frames.messages.into_messages() {
+        if let Outgoing::Batch(_) | Outgoing::Message(PeerMessage::Batch(_)) = outgoing {
+            connection.batch_notify.notify_one();
+            connection.datagram_path.iter().for_each(Path::record_batch);
+        }
         if block.as_mut().is_some_and(|it| it.push_message(&outgoing, &connection.transport.store))
         {
             continue;
@@ -91,6 +95,7 @@ async fn write_live_frames(
         }
         write_priority_messages(connection, stream).await?;
     }
+    stream.push_padding(frames.padding_bytes);
     if let Some((path, block)) = connection.datagram_path.as_ref().zip(block) {
         path.send_block(block).await;
     }

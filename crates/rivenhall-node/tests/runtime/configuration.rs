@@ -37,6 +37,7 @@ fn invalid_setting_is_named_with_its_file_and_value() {
         ("[protocol]", "[protocol]\nwindow = 1", &["unknown field `window`"]),
         ("20GiB", "20 gigs", &["disk_budget", "20 gigs", "20GiB"]),
         ("\"20GiB\"", "20", &["storage.disk_budget", "20 B", "at least"]),
+        ("max_remote_rate = ", "max_remote_rate = 100 #", &["network.max_remote_rate", "100 B"]),
         ("150MiB", "50000", &["protocol.guaranteed_rate", "48.8 KiB", "at least 1.0 MiB"]),
         ("[protocol]", "[protocol]\nack_interval = 10", &["ack_interval = 10", "10ms"]),
         (

@@ -13,7 +13,7 @@ use tokio::io::AsyncWriteExt;
 
 use crate::cluster::{generate_four_firms, get_connected_peers, publish_message};
 use crate::mock_peer::{
-    ACK_KIND, MESSAGE_KIND, MockPeer, PING_KIND, TESTED_NODE, wait_until_closed,
+    ACK_KIND, MESSAGE_KIND, MockPeer, PADDING_KIND, PING_KIND, TESTED_NODE, wait_until_closed,
 };
 
 fn create_fetch(first: u64, last: u64) -> Fetch {
@@ -26,10 +26,11 @@ async fn bad_frame_closes_only_its_connection() {
     cluster.start_node(TESTED_NODE).await;
     let peer = MockPeer::new(&cluster, 0);
     let empty_range = PeerMessage::Fetch(create_fetch(2, 1)).encode().to_frame();
-    let cases: [(&str, u8, u32, &[u8]); 7] = [
+    let cases: [(&str, u8, u32, &[u8]); _] = [
         ("unknown kind", 9, 0, &[]),
         ("malformed ack", ACK_KIND, 64, &[0xff; 64]),
         ("oversized ack", ACK_KIND, u32::MAX, &[]),
+        ("oversized padding", PADDING_KIND, u32::MAX, &[]),
         ("empty message", MESSAGE_KIND, 0, &[]),
         ("malformed message", MESSAGE_KIND, 64, &[0xff; 64]),
         ("invalid message", MESSAGE_KIND, empty_range.len() as u32, &empty_range),
@@ -43,6 +44,18 @@ async fn bad_frame_closes_only_its_connection() {
     }
     peer.dial_node(&cluster).await.unwrap();
     cluster.stop_node(TESTED_NODE).await;
+}
+
+#[tokio::test]
+async fn padding_is_skipped() {
+    let mut cluster = generate_four_firms();
+    cluster.start_node(TESTED_NODE).await;
+    let mut connection = MockPeer::new(&cluster, 0).dial_node(&cluster).await.unwrap();
+    for size_bytes in [0, 1, 100_000] {
+        let body = vec![0xff; size_bytes as usize];
+        connection.send_frame(PADDING_KIND, size_bytes, &body).await.unwrap();
+        connection.exchange_ping().await.unwrap();
+    }
 }
 
 #[tokio::test]

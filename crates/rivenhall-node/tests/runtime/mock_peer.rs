@@ -19,6 +19,7 @@ pub(crate) const MESSAGE_KIND: u8 = 0;
 pub(crate) const PING_KIND: u8 = 1;
 pub(crate) const PONG_KIND: u8 = 2;
 pub(crate) const ACK_KIND: u8 = 4;
+pub(crate) const PADDING_KIND: u8 = 6;
 
 /// The real node in tests with a mock: node 0 dials it, and it dials nodes 2 and 3.
 pub(crate) const TESTED_NODE: u16 = 1;

@@ -8,6 +8,7 @@
 //! This file owns the node's socket, and passes each datagram to its peer's [`Path`].
 
 mod block;
+mod pacer;
 mod packet;
 mod path;
 mod policy;
@@ -22,8 +23,10 @@ use tokio::net::UdpSocket;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::Instant;
 
+use self::pacer::Pacer;
 pub(super) use self::path::Path;
-use self::policy::{LossMeter, PacketCounts};
+use self::policy::LossMeter;
+use super::socket::PacketCounts;
 use crate::config::NodeConfig;
 use crate::listener::Listener;
 
@@ -43,6 +46,7 @@ pub(crate) struct Endpoint {
     queues: Vec<Option<Arc<PeerQueue>>>,
     loss_meter: Mutex<LossMeter>,
     min_loss_probability: f64,
+    pacer: Mutex<Pacer>,
 }
 
 /// Outlives connections, so that reconnecting gains a peer no memory.
@@ -71,6 +75,7 @@ impl Endpoint {
             queues: regions.iter().map(create_queue).collect(),
             loss_meter: LossMeter::new(Instant::now()).into(),
             min_loss_probability: f64::from(config.network.min_loss_per_mille) / 1000.0,
+            pacer: Pacer::new(Instant::now(), config.network.max_remote_rate.as_u64()).into(),
         }
     }
 

@@ -11,7 +11,7 @@ use rivenhall_protocol::{
 };
 use tokio::net::lookup_host;
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{Instant, MissedTickBehavior, interval_at};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until};
 
 use super::block::Block;
 use super::packet::{OVERHEAD_BYTES, PacketKey};
@@ -52,17 +52,20 @@ struct Sender {
 }
 
 impl Sender {
-    /// A packet that cannot be sent counts as lost.
+    /// Sends each packet at its time. One that cannot be sent counts as lost.
     async fn send_packets(
         &mut self,
         endpoint: &Endpoint,
-        packets: impl IntoIterator<Item = Packet>,
+        packets: impl IntoIterator<Item = (Packet, Instant)>,
     ) {
         let Some((socket, address)) = endpoint.socket.lock().clone().zip(self.address) else {
             return;
         };
         let mut datagram = Vec::with_capacity(self.max_fragment_bytes + OVERHEAD_BYTES);
-        for packet in packets {
+        for (packet, send_at) in packets {
+            if Instant::now() < send_at {
+                sleep_until(send_at).await;
+            }
             self.key.seal_packet(self.next_number, &packet, &mut datagram);
             self.next_number += 1;
             let _ = socket.send_to(&datagram, address).await;
@@ -103,9 +106,14 @@ impl Path {
         }
     }
 
+    pub(in crate::peer) fn record_batch(&self) {
+        self.breaker.lock().record_batch();
+    }
+
     /// Returns an empty block for the batches and acks of one write, unless they are to take TCP.
     pub(in crate::peer) fn start_block(&self) -> Option<Block> {
-        let is_admitted = self.breaker.lock().admit_write();
+        let is_admitted = self.breaker.lock().admit_write()
+            && self.endpoint.pacer.lock().has_capacity(Instant::now());
         is_admitted.then(|| Block::new(self.created_at.elapsed().as_millis() as u32))
     }
 
@@ -117,14 +125,17 @@ impl Path {
         let loss_probability = self.endpoint.get_loss_probability();
         let layout = BlockLayout::new(bytes.len(), sender.max_fragment_bytes, loss_probability);
         layout.append_parity(&mut bytes);
-        self.breaker.lock().count_bytes(bytes.len());
+        let (count, size_bytes) =
+            (layout.fragment_count(), layout.fragment_bytes() + OVERHEAD_BYTES);
+        let send_times =
+            self.endpoint.pacer.lock().schedule_block(Instant::now(), count.into(), size_bytes);
         let mut fragments = Bytes::from(bytes);
         let create_packet = move |index| Packet::Fragment {
             layout,
             index,
             bytes: fragments.split_to(layout.fragment_bytes()),
         };
-        sender.send_packets(&self.endpoint, (0..layout.fragment_count()).map(create_packet)).await;
+        sender.send_packets(&self.endpoint, (0..count).map(create_packet).zip(send_times)).await;
     }
 
     /// Measures the loss of the TCP connection, and probes the path while this node has loss.
@@ -135,8 +146,8 @@ impl Path {
         let mut filter = RetransmissionFilter::default();
         loop {
             ticks.tick().await;
-            let is_busy = self.breaker.lock().handle_tick(tick_interval);
-            let Some(Ok(current)) = is_busy.then(|| read_statistics(&connection.socket)) else {
+            let is_active = self.breaker.lock().handle_tick();
+            let Some(Ok(current)) = is_active.then(|| read_statistics(&connection.socket)) else {
                 continue;
             };
             self.endpoint.record_packets(filter.add_statistics(current));
@@ -163,7 +174,7 @@ impl Path {
         if sender.address.is_none() {
             sender.address = Self::resolve_address(connection).await;
         }
-        sender.send_packets(&self.endpoint, [packet]).await;
+        sender.send_packets(&self.endpoint, [(packet, Instant::now())]).await;
     }
 
     /// Datagrams go only to an address from the committee file: preferably that of the connection,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rivenhall_protocol::NodeId;
 use tokio::time::Instant;
 
-use crate::peer::socket::TcpStatistics;
+use crate::peer::socket::{PacketCounts, TcpStatistics};
 
 /// At 0.1% and the reference load, a node loses a packet or two each second, over all of its links.
 const LOSS_HALF_LIFE: Duration = Duration::from_secs(8);
@@ -21,33 +21,16 @@ const STOP_EVENT_COUNT: f64 = 1.0;
 const MIN_LOSSY_PEER_COUNT: usize = 3;
 const ASSUMED_LOSS_PROBABILITY: f64 = 0.001;
 const ASSUMED_LOSS_DURATION: Duration = Duration::from_secs(10);
-/// More loss than one packet in this many is congestion or an outage, for which parity is no remedy.
-const CONGESTION_LOSS_DIVISOR: u64 = 16;
-/// Keeps chance from reaching that ratio in a small sample.
-const CONGESTION_MIN_LOST_COUNT: u64 = 4;
 /// Above the jitter of a machine that keeps up.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(25);
 /// A connection without a feed has one or two writes a second, which are not worth a probe.
 const MIN_WRITES_PER_TICK: u32 = 5;
+/// A path is also probed for this long after a batch, so that parity is ready for a jump from idle.
+const ACTIVE_TICKS: u32 = 60;
 /// One probe or report can be lost.
 const REPORT_VALIDITY_TICKS: u32 = 3;
 const BACKOFF_FACTOR: u32 = 4;
 const MAX_BACKOFF_TICKS: u32 = 64;
-/// Datagrams have no window. This is about what TCP's allows on the longest path, and the excess
-/// takes TCP.
-const MAX_BYTES_PER_SECOND: usize = 16 << 20;
-
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct PacketCounts {
-    pub(super) sent_count: u64,
-    pub(super) lost_count: u64,
-}
-
-impl PacketCounts {
-    fn is_congested(self) -> bool {
-        self.lost_count > CONGESTION_MIN_LOST_COUNT + self.sent_count / CONGESTION_LOSS_DIVISOR
-    }
-}
 
 /// Counts a connection's retransmissions as losses, unless an overloaded or paused machine explains
 /// them. Parity would only add to its load.
@@ -61,14 +44,14 @@ pub(super) struct RetransmissionFilter {
 impl RetransmissionFilter {
     pub(super) fn add_statistics(&mut self, current: TcpStatistics) -> PacketCounts {
         let previous = std::mem::replace(&mut self.previous, current);
-        if current.stall_count != previous.stall_count || current.queue_delay > MAX_QUEUE_DELAY {
+        if current.stall_count != previous.stall_count
+            || current.is_timed_out
+            || current.queue_delay > MAX_QUEUE_DELAY
+        {
             self.pending = PacketCounts::default();
             return self.pending;
         }
-        let sent_count = current.sent_count.wrapping_sub(previous.sent_count).into();
-        let lost_count =
-            current.retransmission_count.wrapping_sub(previous.retransmission_count).into();
-        std::mem::replace(&mut self.pending, PacketCounts { sent_count, lost_count })
+        std::mem::replace(&mut self.pending, current.count_packets_since(previous))
     }
 }
 
@@ -139,7 +122,7 @@ impl LossMeter {
 pub(super) struct CircuitBreaker {
     /// Since the last tick, over TCP or as datagrams.
     write_count: u32,
-    remaining_bytes: usize,
+    active_ticks: u32,
     valid_ticks: u32,
     suspended_ticks: u32,
     backoff_ticks: u32,
@@ -150,22 +133,23 @@ pub(super) struct CircuitBreaker {
 }
 
 impl CircuitBreaker {
+    pub(super) fn record_batch(&mut self) {
+        self.active_ticks = ACTIVE_TICKS;
+    }
+
     /// Counts a write, and returns whether it may use datagrams.
     pub(super) fn admit_write(&mut self) -> bool {
         self.write_count = self.write_count.saturating_add(1);
-        self.valid_ticks > 0 && self.remaining_bytes > 0
+        self.valid_ticks > 0
     }
 
-    pub(super) fn count_bytes(&mut self, size_bytes: usize) {
-        self.remaining_bytes = self.remaining_bytes.saturating_sub(size_bytes);
-    }
-
-    /// Returns whether the path is busy and not suspended, and so is worth a measurement.
-    pub(super) fn handle_tick(&mut self, tick_interval: Duration) -> bool {
-        self.remaining_bytes = MAX_BYTES_PER_SECOND * tick_interval.as_secs() as usize;
-        self.valid_ticks = self.valid_ticks.saturating_sub(1);
-        self.suspended_ticks = self.suspended_ticks.saturating_sub(1);
-        std::mem::take(&mut self.write_count) >= MIN_WRITES_PER_TICK && self.suspended_ticks == 0
+    /// Returns whether the path is active and not suspended, and so is worth a measurement.
+    pub(super) fn handle_tick(&mut self) -> bool {
+        for ticks in [&mut self.active_ticks, &mut self.valid_ticks, &mut self.suspended_ticks] {
+            *ticks = ticks.saturating_sub(1);
+        }
+        let is_busy = std::mem::take(&mut self.write_count) >= MIN_WRITES_PER_TICK;
+        (is_busy || self.active_ticks > 0) && self.suspended_ticks == 0
     }
 
     /// Returns how many probes have been sent since the last report.
@@ -253,7 +237,7 @@ mod tests {
             let datagram_count = (0..100).filter(|_| breaker.admit_write()).count() as u64;
             sent_count += datagram_count;
             received_count += datagram_count * "-h+".find(condition).unwrap() as u64 / 2;
-            if breaker.handle_tick(SECOND) && condition != '-' {
+            if breaker.handle_tick() && condition != '-' {
                 breaker.count_probe();
                 breaker.handle_report(sent_count, received_count);
             }
@@ -269,15 +253,15 @@ mod tests {
     }
 
     #[test]
-    fn bytes_above_the_rate_limit_take_tcp_and_an_idle_path_is_not_probed() {
+    fn path_is_probed_for_a_minute_after_a_batch_and_used_only_after_a_report() {
         let mut breaker = CircuitBreaker::default();
-        assert!(!breaker.handle_tick(SECOND));
+        assert!(!breaker.handle_tick());
+        breaker.record_batch();
+        assert_eq!((0..100).filter(|_| breaker.handle_tick()).count(), 59);
         breaker.handle_report(0, 0);
         assert!(!breaker.admit_write(), "no probe has been sent");
         breaker.count_probe();
         breaker.handle_report(0, 0);
         assert!(breaker.admit_write());
-        breaker.count_bytes(MAX_BYTES_PER_SECOND);
-        assert!(!breaker.admit_write());
     }
 }
