@@ -45,6 +45,7 @@ impl BoundedMessage for proto::ListConsumersResponse {}
 impl BoundedMessage for proto::PublishResponse {}
 impl BoundedMessage for proto::SetAbandonedRequest {}
 impl BoundedMessage for proto::SetAbandonedResponse {}
+impl BoundedMessage for proto::SettleResponse {}
 impl BoundedMessage for proto::SubscribeResponse {}
 
 impl BoundedMessage for proto::SubscribeRequest {
@@ -54,6 +55,12 @@ impl BoundedMessage for proto::SubscribeRequest {
 }
 
 impl BoundedMessage for proto::CommitCursorRequest {
+    fn check_encoding(encoding: &[u8]) -> Result<(), Status> {
+        proto::SubscribeRequest::check_encoding(encoding)
+    }
+}
+
+impl BoundedMessage for proto::SettleRequest {
     fn check_encoding(encoding: &[u8]) -> Result<(), Status> {
         proto::SubscribeRequest::check_encoding(encoding)
     }

@@ -135,6 +135,17 @@ impl Client {
             .map_err(|cause| Error::new_invalid_response(source, cause))
     }
 
+    /// Lets `node` publish after a disk loss, although its status names an unsettled chain. `cursor`
+    /// must cover everything that the node has shown to any subscriber.
+    pub async fn settle_node(&self, node: NodeId, cursor: &Cursor) -> Result<(), Error> {
+        cursor.validate(self.committee())?;
+        let request = &proto::SettleRequest { cursor: rivenhall_api::encode_cursor(cursor) };
+        let call =
+            |mut connection: GrpcClient| async move { connection.settle(request.clone()).await };
+        let mut selector = self.create_selector(Role::Unary, Some(node))?;
+        selector.call_without_failover(&call).await.map(drop)
+    }
+
     /// It starts at `preferred_node`, or else at the node that responded last.
     pub(crate) fn create_selector(
         &self,

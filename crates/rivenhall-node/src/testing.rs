@@ -42,7 +42,11 @@ impl Cluster {
     }
 
     pub fn generate_with(nodes_per_firm: usize, limits: Limits) -> Self {
-        let (directory, node_count) = (TempDir::new().unwrap(), usize::from(NODE_COUNT));
+        Self::generate_with_size(NODE_COUNT.into(), nodes_per_firm, limits)
+    }
+
+    pub fn generate_with_size(node_count: usize, nodes_per_firm: usize, limits: Limits) -> Self {
+        let directory = TempDir::new().unwrap();
         let ports = reserve_ports(node_count * PORTS_PER_NODE).unwrap();
         let mut plan =
             ClusterPlan::new_local(node_count, nodes_per_firm, ports.first_port()).unwrap();

@@ -30,7 +30,7 @@ pub use state::copies::{Copies, CopySearch};
 pub use state::logged_ack::{AckStream, LoggedAck, load_ack_proofs};
 pub use state::record::{Delivery, DuplicateRun, HoldChange, Quorum, Record};
 pub use state::redelivery::Redelivery;
-pub use state::{ConfirmedCursor, DurableState, RecoveryRecord};
+pub use state::{ConfirmedCursor, DurableState, EarlyCursor, RecoveryRecord};
 pub use types::ack::{Ack, AckProof, AckStatement, ReleaseProof, VerifiedAck};
 pub use types::ack_tips::{AckTips, TipEntry, TipStatus};
 pub use types::batch::{Batch, BatchBuilder, VerifiedBatch};
@@ -62,7 +62,7 @@ pub use types::opening::Opening;
 pub use types::outline::{HeightRanges, History, Outline, OutlineSet};
 pub use types::output::{
     ClientId, Comparison, DisseminationStatus, FetchResponse, MemberStatus, Outgoing, Output,
-    Phase, Receipt, Refusal, RefusalReason, SessionEvent, SessionId, Status,
+    Phase, Receipt, Refusal, RefusalReason, SessionEvent, SessionId, SettlementError, Status,
 };
 pub use types::progress::{Progress, SignerStatus};
 pub use types::query::{Answer, Query};

@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 use rivenhall_protocol::{
     Counter, Counters, Cursor, Limits, Message, NodeId, SessionId, Settings, SubmissionBuilder,
 };
-use rivenhall_storage::StoreOptions;
+use rivenhall_storage::{StoreOptions, StoreReader};
 
 use crate::config::Config;
 use crate::faults::liars;
@@ -51,6 +51,8 @@ pub struct LatencyRun {
     pub flooding_node: Option<NodeId>,
     /// Their messages and deliveries do not count.
     pub unmeasured_nodes: Vec<NodeId>,
+    /// Whether a message completes with its confirmation (B9), instead of when it is shown (B10).
+    pub awaits_confirmation: bool,
     pub outage: Outage,
     pub tcp_model: Option<TcpModel>,
     pub ingress_limits: Vec<IngressLimit>,
@@ -170,7 +172,7 @@ impl LatencyRun {
             world.run_for(MILLISECOND);
             if world.now <= load_end && world.now.subsec_millis() == 0 {
                 traffic.push(std::mem::take(&mut world.network.traffic));
-                max_backlogs.push(publishers[0].count_incomplete(world, &[]));
+                max_backlogs.push(publishers[0].count_incomplete(world, self, &[]));
                 let processes = world.list_honest_machines().filter_map(|it| it.process.as_ref());
                 counters.push(
                     processes.map(|it| it.replica.status_view().counters().clone()).collect(),
@@ -340,10 +342,14 @@ impl Publisher {
     }
 
     /// The messages that an honest node outside `ignored_nodes` has not delivered.
-    fn count_incomplete(&self, world: &World, ignored_nodes: &[NodeId]) -> u64 {
+    fn count_incomplete(&self, world: &World, run: &LatencyRun, ignored_nodes: &[NodeId]) -> u64 {
         let machines = world.list_honest_machines().filter(|it| !ignored_nodes.contains(&it.node));
         let processes = machines.filter_map(|it| it.process.as_ref());
-        let sequences = processes.map(|it| it.reader.get_delivered_cursor().get(self.node).0);
+        let get_cursor = match run.awaits_confirmation {
+            true => StoreReader::get_confirmed_cursor,
+            false => StoreReader::get_delivered_cursor,
+        };
+        let sequences = processes.map(|it| get_cursor(&it.reader).get(self.node).0);
         self.payload_sizes.len() as u64 - sequences.min().unwrap_or(0)
     }
 
@@ -353,7 +359,7 @@ impl Publisher {
         run: &LatencyRun,
         completions: &mut Vec<Completion>,
     ) {
-        let incomplete_count = self.count_incomplete(world, &run.unmeasured_nodes) as usize;
+        let incomplete_count = self.count_incomplete(world, run, &run.unmeasured_nodes) as usize;
         let complete_count = self.publish_times.len().saturating_sub(incomplete_count);
         completions.extend(
             self.publish_times.drain(..complete_count).map(|time| Completion {

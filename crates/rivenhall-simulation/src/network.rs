@@ -318,6 +318,10 @@ fn receive_frame(world: &mut World, id: ProcessId, peer: NodeId, frame: Frame) {
         let (now, process) = (world.now, world.get_process(id));
         process.received_acks.insert_ack(process.read_clock(now), ack);
         let node = world.machines[id.machine].node;
+        // A run without faults measures latency, with many more acks.
+        if !world.config.fault_duration.is_zero() {
+            world.get_process(id).received_reports.insert_eligible_reports(ack);
+        }
         if world.machines[id.machine].disk_loss.is_some() {
             world.get_process(id).received_reports.insert_ack(node, ack);
         }

@@ -24,6 +24,7 @@ fn create_run(duration_seconds: u64, capacities: &[(u64, f64)]) -> LatencyRun {
         payload_sizes: (1..=REGIONS.len()).map(|rank| 40_000 / rank).collect(),
         cpu_limits: capacities.iter().map(create_limit).collect(),
         duration: Duration::from_secs(duration_seconds),
+        awaits_confirmation: true,
         ..LatencyRun::with_regions(&REGIONS, get_round_trip_ms, Duration::from_millis(20))
     }
 }

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rivenhall_protocol::{ConfirmedCursor, LogIndex, Position};
+use rivenhall_protocol::{ConfirmedCursor, Cursor, EarlyCursor, LogIndex, Position};
 
 use crate::identity::Salt;
 use crate::index::{IndexEntry, SegmentIndex};
@@ -28,6 +28,8 @@ pub(crate) struct Catalog {
     pub(crate) progress: LogProgress,
     /// B9: the part of `progress` that clients may read.
     pub(crate) confirmed: ConfirmedCursor,
+    /// B10: what subscribers may read in addition.
+    pub(crate) early: EarlyCursor,
     /// The size of the records after the checkpoint that the store was opened with.
     pub(crate) logged_bytes: u64,
     pub(crate) checkpoint_bytes: u64,
@@ -46,6 +48,7 @@ impl Catalog {
             preallocated_bytes: 0,
             progress: manifest.deleted.clone(),
             confirmed: ConfirmedCursor::default(),
+            early: EarlyCursor::default(),
             logged_bytes: 0,
             checkpoint_bytes: 0,
             checkpoint_index: LogIndex(0),
@@ -56,6 +59,11 @@ impl Catalog {
     pub(crate) fn add_record(&mut self, record_bytes: u64, entry: IndexEntry) {
         self.progress.add_record(entry.delivery.as_ref());
         self.active.add_record(record_bytes, entry);
+    }
+
+    /// Covers what subscribers may read.
+    pub(crate) fn get_shown_cursor(&self) -> Cursor {
+        self.early.clip_cursor(&self.confirmed, self.progress.to_cursor())
     }
 
     pub(crate) fn summarize_active(&self) -> SegmentSummary {

@@ -118,6 +118,7 @@ pub fn open_store(
     let Recovery { identity, mut state, mut catalog, replayed_bytes, .. } = recovery;
     catalog.logged_bytes = replayed_bytes;
     catalog.confirmed = state.confirmed_cursor().clone();
+    catalog.early = state.early_cursor().clone();
     let active_index = catalog.active.first_index();
     let loaded_batches_bytes = options.batch_cache_bytes / LOADED_BATCHES_DIVISOR;
     let replayed_batches_bytes = options.batch_cache_bytes / REPLAYED_BATCHES_DIVISOR;

@@ -334,6 +334,7 @@ impl Store {
         for Entry { record, encoded, .. } in entries {
             catalog.logged_bytes += get_record_bytes(&encoded);
             catalog.confirmed.apply_record(&record);
+            catalog.early.apply_record(&record);
             catalog.add_record(get_record_bytes(&encoded), record.into());
         }
     }

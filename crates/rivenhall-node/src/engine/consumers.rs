@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use rivenhall_protocol::{
     CommitId, ConsumerError, ConsumerName, ConsumerState, Cursor, Holder, InvalidInput, NodeId,
-    ReleaseBlocker, Replica,
+    ReleaseBlocker, Replica, SettlementError,
 };
 use tokio::sync::oneshot;
 
@@ -16,6 +16,7 @@ pub(super) enum ConsumerRequest {
     Declare(BTreeSet<ConsumerName>, oneshot::Sender<()>),
     Commit(ConsumerName, Cursor, CommitReply),
     SetAbandoned(Holder, bool, oneshot::Sender<Result<(), InvalidInput>>),
+    OverrideSettlement(Cursor, oneshot::Sender<Result<(), SettlementError>>),
     HasDeletedUnreleased(NodeId, oneshot::Sender<bool>),
     List(oneshot::Sender<ConsumerList>),
 }
@@ -53,6 +54,15 @@ impl EngineHandle {
         self.call_engine(|reply| Request::Consumer(create_request(reply))).await
     }
 
+    /// Returns once the decision is durable.
+    pub(crate) async fn override_settlement(
+        &self,
+        cursor: Cursor,
+    ) -> Result<Result<(), SettlementError>, EngineStopped> {
+        let create_request = |reply| ConsumerRequest::OverrideSettlement(cursor, reply);
+        self.call_engine(|reply| Request::Consumer(create_request(reply))).await
+    }
+
     pub(crate) async fn has_deleted_unreleased(&self, peer: NodeId) -> Result<bool, EngineStopped> {
         let create_request = |reply| ConsumerRequest::HasDeletedUnreleased(peer, reply);
         self.call_engine(|reply| Request::Consumer(create_request(reply))).await
@@ -82,6 +92,9 @@ impl PendingCommits {
             }
             ConsumerRequest::SetAbandoned(holder, is_abandoned, reply) => {
                 self.start_commit(reply, |id| replica.set_abandoned(id, &holder, is_abandoned));
+            }
+            ConsumerRequest::OverrideSettlement(cursor, reply) => {
+                self.start_commit(reply, |id| replica.override_settlement(id, &cursor));
             }
             ConsumerRequest::HasDeletedUnreleased(peer, reply) => {
                 let _ = reply.send(replica.status_view().has_deleted_unreleased(peer));

@@ -193,7 +193,9 @@ impl State {
             let has_delivery = records.iter().any(|(_, record)| match record {
                 // D4: an empty batch gets no confirmation, and a bounded subscription may wait for it.
                 Record::Delivery(delivery) => delivery.message_count == 0,
-                record => matches!(record, Record::Confirmation(_) | Record::Skip(_)),
+                record => {
+                    matches!(record, Record::Confirmation(_) | Record::Showing(_) | Record::Skip(_))
+                }
             });
             let (sampled_steps, started_at) =
                 (self.stage_trace.sample_records(&records), Instant::now());

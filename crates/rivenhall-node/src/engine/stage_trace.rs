@@ -51,7 +51,7 @@ impl StageTrace {
                         self.unconfirmed.push((first, it.height.0));
                     }
                 }
-                Record::Confirmation(ids) => {
+                Record::Confirmation(ids) | Record::Showing(ids) => {
                     let confirmed = self.unconfirmed.extract_if(.., |(first, _)| {
                         ids.iter()
                             .any(|id| id.sender == first.sender && id.sequence >= first.sequence)

@@ -81,7 +81,7 @@ impl Caller {
             Method::GetCertificate => (!subscribe.is_empty() || !publish.is_empty(), "subscribe"),
             Method::CommitCursor => (!consumers.is_empty(), "consumers"),
             Method::ListConsumers => (!consumers.is_empty() || *admin, "consumers"),
-            Method::SetAbandoned => (*admin, "admin"),
+            Method::SetAbandoned | Method::Settle => (*admin, "admin"),
         };
         self.require_permission(is_allowed, key, format_args!("call {method:?}"))
     }

@@ -28,6 +28,14 @@ pub(super) async fn send_certificate(
     let id = id.ok_or_else(|| Status::invalid_argument("id is required"))?;
     let id = MessageId::try_from(id).map_err(reject_input)?;
     Cursor::from_iter([id]).validate(&service.committee).map_err(reject_input)?;
+    // B10: a subscriber may have seen the message before its confirmation.
+    if service.store.get_delivered_cursor().covers(id)
+        && !service.wait_for_confirmation(&[id]).await
+    {
+        return Err(Status::unavailable(format!(
+            "no quorum has reported the delivery of message {id} yet; retry, or use another node"
+        )));
+    }
     let Some((certificate, _permit)) = load_certificate(service, &responses, id).await? else {
         service.check_active_phase().await?;
         let count = service.store.get_delivered_cursor().get(id.sender);

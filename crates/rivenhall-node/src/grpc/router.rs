@@ -180,7 +180,7 @@ impl Router {
         let request = requests.receive_only_request().await?;
         let reservation = match method {
             // These wait for the disk, and their responses are empty.
-            Method::CommitCursor | Method::SetAbandoned => None,
+            Method::CommitCursor | Method::SetAbandoned | Method::Settle => None,
             // Every producer of a slow node asks for the status, and fails over if that is slow too.
             Method::GetStatus => Some(
                 sender.reserve_bytes(self.service.committee.size() * STATUS_BYTES_PER_NODE).await,

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use rivenhall_api::proto::broadcast_service_server::BroadcastService;
 use rivenhall_api::{decode_cursor, proto};
 use rivenhall_protocol::{
-    Committee, Cursor, EquivocationProof, InvalidInput, NodeId, Phase, ProducerName,
+    Committee, Cursor, EquivocationProof, InvalidInput, MessageId, NodeId, Phase, ProducerName,
     ProducerProgress,
 };
 use rivenhall_storage::StoreReader;
@@ -68,6 +68,17 @@ impl NodeService {
         Ok(false)
     }
 
+    /// B9: returns false if one of `ids` is unconfirmed after [`CONFIRMATION_TIMEOUT`].
+    pub(super) async fn wait_for_confirmation(&self, ids: &[MessageId]) -> bool {
+        let mut deliveries = self.engine.watch_deliveries();
+        let is_confirmed = |_: &()| {
+            let confirmed = self.store.get_confirmed_cursor();
+            ids.iter().all(|&id| confirmed.covers(id))
+        };
+        let result = timeout(CONFIRMATION_TIMEOUT, deliveries.wait_for(is_confirmed)).await;
+        result.is_ok_and(|result| result.is_ok())
+    }
+
     /// B9: waits until clients may learn the producer's `delivered_number`.
     async fn wait_until_confirmed(
         &self,
@@ -75,13 +86,7 @@ impl NodeService {
         progress: &ProducerProgress,
     ) -> Result<(), Status> {
         let (number, ids) = (progress.delivered_number, progress.last_messages.clone());
-        let mut deliveries = self.engine.watch_deliveries();
-        let is_confirmed = |_: &()| {
-            let confirmed = self.store.get_delivered_cursor();
-            ids.iter().all(|&id| confirmed.covers(id))
-        };
-        let result = timeout(CONFIRMATION_TIMEOUT, deliveries.wait_for(is_confirmed)).await;
-        if result.is_ok_and(|result| result.is_ok()) {
+        if self.wait_for_confirmation(&ids).await {
             return Ok(());
         }
         // The unconfirmed messages may all be of other producers.
@@ -127,6 +132,18 @@ impl BroadcastService for NodeService {
     ) -> Result<Response<proto::SetAbandonedResponse>, Status> {
         let caller = Caller::from_extensions(request.extensions());
         retention::set_abandoned(self, &caller, request.into_inner()).await.map(Response::new)
+    }
+
+    async fn settle(
+        &self,
+        request: Request<proto::SettleRequest>,
+    ) -> Result<Response<proto::SettleResponse>, Status> {
+        let cursor = self.decode_cursor(&request.get_ref().cursor).map_err(reject_input)?;
+        let result = self.engine.override_settlement(cursor).await?;
+        result.map_err(|error| Status::failed_precondition(error.to_string()))?;
+        let client = &Caller::from_extensions(request.extensions()).name;
+        tracing::warn!(%client, "an operator has settled this node's recovery");
+        Ok(Response::new(proto::SettleResponse {}))
     }
 
     async fn get_status(

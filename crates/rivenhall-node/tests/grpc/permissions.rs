@@ -5,7 +5,7 @@ use std::fs;
 use rivenhall_api::proto::set_abandoned_request::Holder;
 use rivenhall_api::proto::{
     CommitCursorRequest, GetCertificateRequest, ListConsumersRequest, RefusalReason,
-    SetAbandonedRequest, SubscribeRequest,
+    SetAbandonedRequest, SettleRequest, SubscribeRequest,
 };
 use rivenhall_api::{Connector, GrpcClient};
 use rivenhall_node::ClientEntry;
@@ -60,6 +60,7 @@ async fn client_without_permissions_can_only_read_the_status() {
     assert_denied(client.commit_cursor(CommitCursorRequest::default()).await, "`consumers`");
     assert_denied(client.list_consumers(ListConsumersRequest::default()).await, "`consumers`");
     assert_denied(client.set_abandoned(create_abandon_request()).await, "`admin`");
+    assert_denied(client.settle(SettleRequest::default()).await, "`admin`");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

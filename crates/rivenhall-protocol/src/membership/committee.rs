@@ -109,6 +109,11 @@ impl Committee {
         (self.size() + self.max_faulty()) / 2 + 1
     }
 
+    /// B10: whether `f+2` reports are fewer than a quorum. Otherwise B10 and S7 do not apply.
+    pub fn has_early_showing(&self) -> bool {
+        self.max_faulty() + 2 < self.quorum()
+    }
+
     /// `k`: how many shards rebuild a range (G2). Over `f` honest nodes hold one, so a quarter of
     /// them may lose their disks.
     pub fn shard_threshold(&self) -> usize {

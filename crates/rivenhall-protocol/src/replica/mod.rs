@@ -62,7 +62,7 @@ use crate::types::header::Header;
 use crate::types::ids::{LogIndex, NodeId};
 use crate::types::maintenance::{Holder, MaintenanceReport};
 use crate::types::names::ProducerName;
-use crate::types::output::{Outgoing, Output, Phase, SessionId};
+use crate::types::output::{Outgoing, Output, Phase, SessionId, SettlementError};
 use crate::types::query::Answer;
 use crate::types::range::RangeResponse;
 use crate::types::submission::Submission;
@@ -221,6 +221,7 @@ impl Replica {
             }
             PeerMessage::Ack(ack) if ack.signer() == state.node() => {
                 self.snapshots.handle_own_ack(&ack);
+                self.recovery.handle_own_ack(&ack);
             }
             PeerMessage::Ack(ack) => {
                 self.recovery.handle_peer_ack(&ack, state);
@@ -513,6 +514,18 @@ impl Replica {
         is_abandoned: bool,
     ) -> Result<(), InvalidInput> {
         self.retention.set_abandoned(id, holder, is_abandoned, &mut self.state, &mut self.outbox)
+    }
+
+    /// S7: lets a recovered node publish although chains are unsettled. `cursor` must cover everything
+    /// that it has shown to its subscribers. [`Output::Committed`] follows once that is durable.
+    pub fn override_settlement(
+        &mut self,
+        id: CommitId,
+        cursor: &Cursor,
+    ) -> Result<(), SettlementError> {
+        self.recovery.override_settlement(cursor, &mut self.state, &mut self.outbox)?;
+        self.outbox.push_output(Output::Committed(id));
+        Ok(())
     }
 
     /// Does the work that the inputs and the time allow. Call it after each group of inputs, and

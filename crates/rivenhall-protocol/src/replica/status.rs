@@ -144,7 +144,7 @@ impl<'a> StatusView<'a> {
     }
 
     fn list_warnings(self) -> Vec<Warning> {
-        let Replica { state, snapshots, retention, pacer, .. } = self.0;
+        let Replica { state, snapshots, retention, pacer, recovery, .. } = self.0;
         let chains = state.committee().node_ids();
         let limits =
             chains.flat_map(|chain| state.list_limit_usage(chain, LimitUsage::WARNING_PERCENT));
@@ -153,6 +153,7 @@ impl<'a> StatusView<'a> {
         let shards = retention.report.is_missing_shards.then_some(Warning::MissingShards);
         (snapshots.list_warnings().chain(shards).chain(holders))
             .chain(state.unreported_chains().iter().copied().map(Warning::UnreportedChain))
+            .chain(recovery.list_warnings())
             .chain(limits.map(Warning::Limit))
             .chain(retention.shares.usage.list_exceeding_firms().map(Warning::ShareExceeded))
             .chain(pacer.throttle.get_cause().map(Warning::Throttled))

@@ -1,4 +1,4 @@
-//! B9: which delivered messages clients may learn of.
+//! B9, B10: which delivered messages clients may learn of.
 
 use serde::{Deserialize, Serialize};
 
@@ -47,7 +47,34 @@ impl ConfirmedCursor {
     }
 }
 
+/// B10: the messages that subscribers may see before their confirmation.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct EarlyCursor(Cursor);
+
+impl EarlyCursor {
+    pub fn apply_record(&mut self, record: &Record) {
+        if let Record::Showing(ids) = record {
+            self.0.extend(ids.iter().copied());
+        }
+    }
+
+    pub fn covers(&self, id: MessageId) -> bool {
+        self.0.covers(id)
+    }
+
+    /// Covers what subscribers may see of `delivered`.
+    pub fn clip_cursor(&self, confirmed: &ConfirmedCursor, delivered: Cursor) -> Cursor {
+        let mut cursor = confirmed.clip_cursor(delivered);
+        cursor.merge(&self.0);
+        cursor
+    }
+}
+
 impl DurableState {
+    pub fn early_cursor(&self) -> &EarlyCursor {
+        &self.early
+    }
+
     pub fn confirmed_cursor(&self) -> &ConfirmedCursor {
         &self.confirmed
     }

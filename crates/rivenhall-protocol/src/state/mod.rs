@@ -12,20 +12,22 @@ mod recovery;
 pub(crate) mod redelivery;
 mod release;
 mod rules;
+mod settlement;
 mod siblings;
 mod upgrade;
 mod writers;
 
 use std::sync::Arc;
 
-pub(crate) use self::chain::Chain;
 pub(crate) use self::chain::compute_cost;
-pub use self::confirmation::ConfirmedCursor;
+pub(crate) use self::chain::{Chain, PendingBatch};
+pub use self::confirmation::{ConfirmedCursor, EarlyCursor};
 use self::copies::CopySearch;
 use self::record::{Delivery, Record};
 pub use self::recovery::RecoveryRecord;
 use self::recovery::RecoveryState;
 use self::release::Release;
+use self::settlement::UnsettledChains;
 use self::writers::WriterState;
 use crate::membership::committee::Committee;
 use crate::types::certificate::VerifiedCertificate;
@@ -52,6 +54,8 @@ pub struct DurableState {
     recovery: RecoveryState,
     writers: WriterState,
     confirmed: ConfirmedCursor,
+    early: EarlyCursor,
+    unsettled: UnsettledChains,
     /// D3: not durable, because a pending batch repeats its search after a restart.
     new_searches: Vec<CopySearch>,
 }
@@ -71,6 +75,8 @@ impl DurableState {
             recovery: RecoveryState::default(),
             writers: WriterState::default(),
             confirmed: ConfirmedCursor::default(),
+            early: EarlyCursor::default(),
+            unsettled: UnsettledChains::new(),
             new_searches: Vec::new(),
             committee,
         }
@@ -89,11 +95,13 @@ impl DurableState {
             recovery,
             writers,
             confirmed,
+            early,
+            unsettled,
         } = self;
         codec::encode(&(
             CHECKPOINT_MARKER,
             (node, last_index, ack_counter, producer_expiry_unix_ms, chains, release, recovery),
-            (confirmed, &release.resumed_consumers),
+            (confirmed, &release.resumed_consumers, early, unsettled),
             (&recovery.witnessed_forks, &recovery.max_legacy_heights, writers),
         ))
     }
@@ -116,14 +124,16 @@ impl DurableState {
             recovery,
             writers: WriterState::default(),
             confirmed: ConfirmedCursor::default(),
+            early: EarlyCursor::default(),
+            unsettled: UnsettledChains::new(),
             new_searches: Vec::new(),
         };
         let is_complete = state.chains.len() == state.committee.size();
         ensure(is_complete, postcard::Error::DeserializeBadEncoding)?;
         if unmarked.is_some() {
-            let Self { release, recovery, writers, confirmed, .. } = &mut state;
+            let Self { release, recovery, writers, confirmed, early, unsettled, .. } = &mut state;
             (
-                (*confirmed, release.resumed_consumers),
+                (*confirmed, release.resumed_consumers, *early, *unsettled),
                 (recovery.witnessed_forks, recovery.max_legacy_heights, *writers),
             ) = codec::decode(trailer)?;
         } else {
@@ -153,6 +163,7 @@ impl DurableState {
             self.apply_upgrade();
         }
         self.confirmed.apply_record(record);
+        self.early.apply_record(record);
         match record {
             Record::Batch(batch) => {
                 let sender = batch.header().sender;
@@ -181,7 +192,7 @@ impl DurableState {
                 }
             }
             Record::Delivery(delivery) => self.deliver_next(delivery),
-            Record::Confirmation(_) => {}
+            Record::Confirmation(_) | Record::Showing(_) => {}
             Record::Skip(skip) => {
                 let is_own_firm =
                     self.committee.get_firm_of(self.node).contains(&skip.header.sender);
@@ -189,6 +200,7 @@ impl DurableState {
                 let needs_empty_batch = is_own_firm && !self.is_recovering();
                 self.chains[skip.header.sender.index()].apply_skip(skip, needs_empty_batch);
                 self.apply_horizons(skip.header.sender);
+                self.update_settlement(skip.header.sender);
                 self.release.handle_skip(&self.chains);
             }
             Record::Evidence(evidence) => self.apply_evidence(evidence),
@@ -219,6 +231,7 @@ impl DurableState {
             chain.last_message_height = delivery.height;
         }
         self.apply_horizons(delivery.chain);
+        self.update_settlement(delivery.chain);
         self.release.handle_delivery(&batch);
     }
 

@@ -43,6 +43,8 @@ pub enum Record {
     Delivery(Delivery),
     /// B9: q nodes have reported the deliveries up to these messages.
     Confirmation(Vec<MessageId>),
+    /// B10: subscribers may see the deliveries up to these messages.
+    Showing(Vec<MessageId>),
     /// G5
     Skip(Box<Skip>),
     Evidence(Evidence),
@@ -183,6 +185,7 @@ enum Metadata<'a> {
     LegacyPeerAck(Signed<AckStatement>, Option<LogIndex>, CompactTips),
     BatchWithFingerprints(Cow<'a, SignedHeader>, Cow<'a, [Digest]>),
     Confirmation(Cow<'a, [MessageId]>),
+    Showing(Cow<'a, [MessageId]>),
     Ack(Cow<'a, Ack>),
     PeerAck(Cow<'a, LoggedAck>),
 }
@@ -192,6 +195,14 @@ enum Metadata<'a> {
 fn get_logged_fingerprints(batch: &VerifiedBatch) -> &[Digest] {
     let fingerprints = batch.fingerprints();
     if size_of_val(fingerprints) <= batch.body().len() / 32 { fingerprints } else { &[] }
+}
+
+fn check_senders(
+    ids: Cow<[MessageId]>,
+    committee: &Committee,
+) -> Result<Vec<MessageId>, PeerFault> {
+    ids.iter().try_for_each(|id| committee.check_member(id.sender))?;
+    Ok(ids.into_owned())
 }
 
 impl Record {
@@ -212,6 +223,7 @@ impl Record {
             Self::Certificate(certificate) => Metadata::Certificate(Cow::Borrowed(&certificate.0)),
             Self::Delivery(delivery) => Metadata::Delivery(Cow::Borrowed(delivery)),
             Self::Confirmation(ids) => Metadata::Confirmation(ids.into()),
+            Self::Showing(ids) => Metadata::Showing(ids.into()),
             Self::Skip(skip) => Metadata::Skip(Cow::Borrowed(skip)),
             Self::Evidence(evidence) => Metadata::Evidence(Cow::Borrowed(evidence)),
             Self::Abandonment { node, is_abandoned } => Metadata::Abandonment(*node, *is_abandoned),
@@ -245,10 +257,8 @@ impl Record {
                 Self::Certificate(Arc::new(VerifiedCertificate(certificate.into_owned())))
             }
             Metadata::Delivery(delivery) => Self::Delivery(delivery.into_owned()),
-            Metadata::Confirmation(ids) => {
-                ids.iter().try_for_each(|id| committee.check_member(id.sender))?;
-                Self::Confirmation(ids.into_owned())
-            }
+            Metadata::Confirmation(ids) => Self::Confirmation(check_senders(ids, committee)?),
+            Metadata::Showing(ids) => Self::Showing(check_senders(ids, committee)?),
             Metadata::Skip(skip) => Self::Skip(Box::new(skip.into_owned())),
             Metadata::Evidence(evidence) => Self::Evidence(evidence.into_owned()),
             Metadata::Abandonment(node, is_abandoned) => Self::Abandonment { node, is_abandoned },
@@ -306,7 +316,7 @@ impl Record {
                 Self::Ack(ack) => ack.tips.chain_count() * size_of::<Tip>() * 3 / 2,
                 Self::PeerAck(ack) => ack.tips.estimate_size_bytes(),
                 Self::Quorum(quorum) => size_of_val(&quorum.acks[..]),
-                Self::Confirmation(ids) => size_of_val(&ids[..]),
+                Self::Confirmation(ids) | Self::Showing(ids) => size_of_val(&ids[..]),
                 Self::Certificate(certificate) => {
                     STATEMENT_BYTES * (certificate.headers.len() + certificate.acks.len())
                 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::settlement::UnsettledChains;
 use super::{Chain, DurableState};
 use crate::crypto::signed::Signed;
 use crate::types::ack::AckStatement;
@@ -30,6 +31,12 @@ pub enum RecoveryRecord {
     Conflicts { chain: NodeId, count: u64 },
     /// O7: drops the uncertified batches of a forked chain.
     BranchChange { chain: NodeId },
+    /// S7: the chains that the recovery which ends with the next record leaves unsettled.
+    Unsettled(UnsettledChains),
+    /// S7: no peer has delivered more of this chain.
+    Settled(NodeId),
+    /// S7: an operator lets the node publish although chains are unsettled.
+    SettlementOverride,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -109,6 +116,9 @@ impl DurableState {
                 self.recovery.is_recovering = false;
                 self.recovery.adopted_tips = self.acked_tips().collect();
             }
+            RecoveryRecord::Unsettled(chains) => self.unsettled = chains.clone(),
+            RecoveryRecord::Settled(chain) => _ = self.unsettled.remove(chain),
+            RecoveryRecord::SettlementOverride => self.apply_settlement_override(),
             RecoveryRecord::Unreported(chains) => self.recovery.unreported_chains = chains.clone(),
             RecoveryRecord::Conflicts { chain, count } => {
                 self.chains[chain.index()].conflict_count += count;
@@ -173,13 +183,13 @@ impl DurableState {
 
     /// S5: the chains whose adopted tip is not yet delivered, forked or superseded. This node may have
     /// delivered it before it lost its disk, so its next message must follow it (P4).
-    pub(crate) fn list_unsettled_chains(&self) -> impl Iterator<Item = NodeId> {
-        let is_unsettled = |&((node, chain), tip): &((NodeId, &Chain), &Tip)| {
+    pub(crate) fn list_unresolved_tips(&self) -> impl Iterator<Item = NodeId> {
+        let is_unresolved = |&((node, chain), tip): &((NodeId, &Chain), &Tip)| {
             chain.delivered_height() < tip.height
                 && chain.evidence.is_none()
                 && tip.incarnation >= self.get_writer_incarnation(node)
         };
         let chains = self.committee.node_ids().zip(&self.chains);
-        chains.zip(&self.recovery.adopted_tips).filter(is_unsettled).map(|((node, _), _)| node)
+        chains.zip(&self.recovery.adopted_tips).filter(is_unresolved).map(|((node, _), _)| node)
     }
 }

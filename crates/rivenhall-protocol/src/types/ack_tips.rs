@@ -56,6 +56,11 @@ impl TipEntry {
         self.status == TipStatus::VOTE
     }
 
+    /// B10: whether the ack's report of a batch of `incarnation` counts towards showing it early.
+    pub fn is_eligible(&self, incarnation: Incarnation) -> bool {
+        self.is_vote() && self.tip.incarnation == incarnation
+    }
+
     /// Whether the tip includes every batch that the signer has helped to certify.
     pub fn is_reported(&self) -> bool {
         !self.status.is_forked && !self.status.is_unreported

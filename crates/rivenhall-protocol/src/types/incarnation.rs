@@ -26,6 +26,9 @@ impl Incarnation {
     /// S3: a recovery announces this many consecutive rounds, and opens the last.
     pub const ROUNDS_PER_RECOVERY: u64 = 2;
 
+    /// Every incarnation that names a writer is above this one.
+    pub(crate) const MAX_VOTER: Self = Self(WRITER_FLAG - 1);
+
     /// The part above the random bits.
     pub fn round(self) -> u64 {
         (self.0 & !WRITER_FLAG) >> NONCE_BITS

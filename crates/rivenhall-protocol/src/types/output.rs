@@ -221,6 +221,18 @@ pub enum Phase {
     Halted,
 }
 
+/// S7: why an operator cannot settle a node yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SettlementError {
+    #[error("{0}; repeat the command once `status` asks for it")]
+    Recovering(Phase),
+    #[error(
+        "the node has not delivered message {0}, which a cursor covers; start a peer that has it, \
+         and repeat the command"
+    )]
+    Undelivered(MessageId),
+}
+
 /// A snapshot for operators. It may include deliveries that are not yet durable.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {

@@ -9,12 +9,16 @@ use crate::crypto::{Digest, Domain};
 use crate::membership::committee::Committee;
 use crate::types::chain_vector::Position;
 use crate::types::error::{PeerFault, ensure};
+use crate::types::ids::NodeId;
 use crate::wire::codec::{self, byte_string};
 
 /// The signer's claims other than heights. It is hashed apart from those, so a proof of it needs no
 /// vector.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SignerStatus {}
+pub struct SignerStatus {
+    /// S7: the chains on which the signer may have lost a batch that it has reported, sorted.
+    pub unsettled_chains: Vec<NodeId>,
+}
 
 /// The vectors have one height per chain.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -44,15 +48,23 @@ impl Progress {
     pub(crate) fn validate(&self, committee: &Committee) -> Result<(), PeerFault> {
         let is_complete =
             [self.delivered.chain_count(), self.released.chain_count()] == [committee.size(); 2];
-        ensure(is_complete, PeerFault::Ack("expected one entry per node"))
+        ensure(is_complete, PeerFault::Ack("expected one entry per node"))?;
+        let chains = &self.status.unsettled_chains;
+        let is_sorted = chains.is_sorted_by(|earlier, later| earlier < later);
+        ensure(is_sorted, PeerFault::Ack("unsettled chains are not sorted"))?;
+        chains.last().map_or(Ok(()), |&chain| committee.check_member(chain))
     }
 }
 
-/// A byte string. That of an earlier release ends before the status.
+/// A byte string, which ends before a default status, as that of an earlier release does.
 impl Serialize for Progress {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Self { delivered, released, status } = self;
-        byte_string::serialize(&codec::encode(&(delivered, released, status)), serializer)
+        let mut bytes = codec::encode(&(delivered, released));
+        if *status != SignerStatus::default() {
+            bytes.extend(codec::encode(status));
+        }
+        byte_string::serialize(&bytes, serializer)
     }
 }
 

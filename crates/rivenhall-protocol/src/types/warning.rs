@@ -34,6 +34,12 @@ pub enum Warning {
     )]
     UnreportedChain(NodeId),
     #[error(
+        "this node may have shown messages of node {chain} that it has lost with its disk, and \
+         publishes nothing until node {peer} and its other peers have excluded that; start that \
+         node, or run `rivenhall settle --node {node}` with the cursors of this node's subscribers"
+    )]
+    UnsettledChain { chain: NodeId, peer: NodeId, node: NodeId },
+    #[error(
         "the held messages of {0} exceed its share of this node's disk, so this node delays their \
          acks; that firm must publish less until the holders have caught up"
     )]

@@ -10,6 +10,7 @@ mod consumers;
 mod decoding;
 mod delivery;
 mod diagnosis;
+mod early_showing;
 mod encodings;
 mod equivocation;
 mod fairness;

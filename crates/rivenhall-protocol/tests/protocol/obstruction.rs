@@ -29,9 +29,14 @@ fn sign_dependent_opening(fixture: &Fixture, parent: &Batch, chain: u16) -> Batc
     opening.sign(HeaderFields::clone(&header), &fixture.committee, &create_key(header.sender.0))
 }
 
-/// Runs nodes 0 to 5, of which node 0 recovers, until it must have finished.
+/// Runs nodes 0 to 5, of which node 0 recovers, until it must have finished. Only S7 may then keep it
+/// from publishing, and only on the silent liar's chain.
 fn assert_recovery_ends(cluster: &mut Cluster, send_lies: impl FnMut(&mut [Node], u64)) {
     run_with_lies(cluster, 6, 4 * SECOND, send_lies);
+    let replica = &mut cluster.nodes[0].replica;
+    assert!(replica.durable_state().list_unsettled_chains().all(|chain| chain == NodeId(LIAR)));
+    replica.override_settlement(CommitId(0), &Cursor::default()).unwrap();
+    cluster.nodes[0].advance_replica();
     let status = cluster.nodes[0].replica.status_view().get_status();
     assert_eq!((status.phase, status.warnings), (Phase::Active, vec![]));
 }

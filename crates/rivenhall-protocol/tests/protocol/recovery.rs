@@ -266,10 +266,12 @@ fn s4_successive_recoveries_do_not_block_an_unfinished_one() {
         if cluster.nodes[index].replica.phase() != Phase::Active {
             cluster.run_with_links(20 * SECOND, |source, destination| source.max(destination) < 6);
         }
-        assert_eq!(cluster.nodes[index].replica.phase(), Phase::Active);
+        // S7: only node 1 has had the time to name the announcement in an ack.
+        let expected = [Phase::Settling { chain_count: 1 }, Phase::Active][index];
+        assert_eq!(cluster.nodes[index].replica.phase(), expected);
     }
     cluster.run_for(20 * SECOND);
-    assert_eq!(cluster.nodes[6].replica.phase(), Phase::Active);
+    assert!(cluster.nodes.iter().all(|node| node.replica.phase() == Phase::Active));
 }
 
 /// Node 6 lies that it cannot report chain 5, whose sender is recovering. It replies before node 4.

@@ -1,4 +1,4 @@
-//! B9: a node confirms a batch only together with, or after, everything that it must follow.
+//! B9, B10: a node confirms or shows a batch only together with, or after, everything that it must follow.
 
 use rivenhall_protocol::{Cursor, Height, MessageId, NodeId, Position, Record, Sequence};
 
@@ -7,14 +7,14 @@ use super::history::History;
 use super::log_model::LogModel;
 use crate::coverage::Coverage;
 
-/// The next record of `log` confirms `ids`.
+/// The next record of `log` adds `ids` to `previous`, the confirmed or the shown cursor.
 pub(super) fn check_confirmation_order(
     history: &History,
     log: &LogModel,
+    previous: Cursor,
     ids: &[MessageId],
     coverage: &mut Coverage,
 ) {
-    let previous = history.to_confirmed_cursor(log);
     let confirmed: Cursor = previous.entries().chain(ids.iter().copied()).collect();
     let find_height = |(chain, delivered): (NodeId, Height)| {
         let is_confirmed = |&height: &Height| {

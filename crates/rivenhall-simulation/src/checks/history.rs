@@ -33,8 +33,12 @@ pub(crate) struct History {
     pub(super) shown: Position,
     /// Every announcement that an honest node has recorded.
     pub(super) announcements: BTreeSet<(NodeId, Incarnation)>,
-    /// By node, `shown` at its last disk loss.
-    pub(super) shown_before_loss: Vec<Position>,
+    /// By node, what it has shown to subscribers from any of its disks.
+    pub(crate) shown_by_node: Vec<Position>,
+    /// The part of `shown` that its node had confirmed.
+    pub(super) confirmed: Position,
+    /// By node, `confirmed` at its last disk loss.
+    pub(super) confirmed_before_loss: Vec<Position>,
     /// From then on, every copy of a certificate of a faulty sender's batch may be lost, unless
     /// that batch was shown.
     pub(crate) has_disk_loss: bool,
@@ -80,7 +84,9 @@ impl History {
             ever_delivered: vec![Position::zeroed(committee.size()); committee.size()],
             shown: Position::zeroed(committee.size()),
             announcements: BTreeSet::new(),
-            shown_before_loss: vec![Position::default(); committee.size()],
+            shown_by_node: vec![Position::default(); committee.size()],
+            confirmed: Position::default(),
+            confirmed_before_loss: vec![Position::default(); committee.size()],
             has_disk_loss: false,
             is_consumer_abandoned: false,
             stopped_firms: BTreeSet::new(),
@@ -99,6 +105,11 @@ impl History {
     pub(super) fn compute_quorum(&self) -> usize {
         let node_count = self.chains.len();
         (node_count + (node_count - 1) / 3 + 1).div_ceil(2)
+    }
+
+    /// B10
+    pub(super) fn compute_early_quorum(&self) -> usize {
+        self.compute_quorum().min((self.chains.len() - 1) / 3 + 2)
     }
 
     pub(super) fn insert_batch(&mut self, batch: &Arc<VerifiedBatch>) {
@@ -160,7 +171,13 @@ impl History {
         cursor.entries().flat_map(list_batches).flat_map(|batch| batch.fingerprints()).copied()
     }
 
-    /// B9: covers what the node with `log` serves to its clients.
+    /// B10: covers what the node with `log` serves to its subscribers.
+    pub(crate) fn to_shown_cursor(&self, log: &LogModel) -> Cursor {
+        let state = &log.replayed_state;
+        state.early_cursor().clip_cursor(state.confirmed_cursor(), self.to_cursor(&log.delivered))
+    }
+
+    /// B9: covers what the node with `log` gives receipts for.
     pub(crate) fn to_confirmed_cursor(&self, log: &LogModel) -> Cursor {
         log.replayed_state.confirmed_cursor().clip_cursor(self.to_cursor(&log.delivered))
     }

@@ -36,7 +36,7 @@ pub(crate) use self::recovery::list_witnesses;
 pub(crate) use self::retention::{
     check_deletion, check_expiry, check_held_space, check_maintenance,
 };
-pub(crate) use self::shown::{ReceivedReports, check_shown};
+pub(crate) use self::shown::{ReceivedReports, check_confirmed, check_shown};
 use crate::machine::{self, Machine};
 use crate::process::ProcessId;
 use crate::world::World;
@@ -134,9 +134,15 @@ pub(crate) fn confirm_records(world: &mut World, machine: usize, last_index: Log
     for (_, record) in records {
         check_record(world, machine, &record);
         let log = &mut world.machines[machine].log;
+        let unsettled_count = log.replayed_state.list_unsettled_chains().count();
         log.apply_record(&record);
+        let has_settled = log.replayed_state.list_unsettled_chains().count() < unsettled_count
+            || matches!(record, Record::Recovery(RecoveryRecord::Completion));
         if matches!(record, Record::Delivery(_) | Record::Skip(_)) {
             world.history.ever_delivered[machine].raise_to(&log.delivered);
+        }
+        if has_settled && world.machines[machine].disk_loss.is_none() {
+            shown::check_settled(world, machine);
         }
     }
 }
@@ -155,6 +161,7 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
                 && !log.replayed_state.is_recovering()
             {
                 batches::check_own_batch(history, log, batch);
+                shown::check_own_header(history, machine, batch.header());
                 coverage.add_events("D4: empty batch sent", batch.body().is_empty().into());
                 numbers::check_sent_numbers(world, batch);
             }
@@ -204,11 +211,27 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
             shown::record_announcement(world, machine, announcement);
         }
         Record::Confirmation(ids) => {
-            confirmation_order::check_confirmation_order(history, log, ids, coverage);
+            confirmation_order::check_confirmation_order(
+                history,
+                log,
+                history.to_confirmed_cursor(log),
+                ids,
+                coverage,
+            );
             let confirmed = log.replayed_state.confirmed_cursor().clone();
             for &id in ids.iter().filter(|&&id| !confirmed.covers(id)) {
                 shown::check_confirmation(world, machine, id);
             }
+        }
+        Record::Showing(ids) => {
+            let previous = history.to_shown_cursor(log);
+            confirmation_order::check_confirmation_order(history, log, previous, ids, coverage);
+            ids.iter().for_each(|&id| shown::check_showing(world, machine, id));
+        }
+        Record::Recovery(RecoveryRecord::Unsettled(_)) => coverage.count("S7: chain unsettled"),
+        Record::Recovery(RecoveryRecord::Settled(_)) => coverage.count("S7: settled by all peers"),
+        Record::Recovery(RecoveryRecord::SettlementOverride) => {
+            coverage.count("S7: settled by an operator");
         }
         Record::DiskLoss => shown::record_disk_loss(world, machine),
         Record::Recovery(RecoveryRecord::Truncation { chain, .. }) if *chain != log.node() => {

@@ -1,10 +1,12 @@
-//! B9: what an honest node shows a client is on enough disks that no recovery loses it.
+//! B9, B10, S7: what an honest node shows a client is on enough disks that no recovery loses it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rivenhall_protocol::{Ack, Height, Incarnation, MessageId, NodeId, SignedAnnouncement};
+use rivenhall_protocol::{Ack, Header, Height, Incarnation, MessageId, NodeId, SignedAnnouncement};
 
-use crate::describe::describe_heights;
+use super::history::History;
+use crate::describe::{describe_batch, describe_heights};
+use crate::machine::Machine;
 use crate::world::World;
 
 /// The highest heights that a process has received in acks.
@@ -14,9 +16,21 @@ pub(crate) struct ReceivedReports {
     new_incarnations: BTreeSet<Incarnation>,
     /// By whether the ack names one of those, its signer and a chain.
     heights: BTreeMap<(bool, NodeId, NodeId), Height>,
+    /// B10: by signer, chain and incarnation, in acks that name no fork and no later incarnation.
+    eligible_heights: BTreeMap<(NodeId, NodeId, Incarnation), Height>,
 }
 
 impl ReceivedReports {
+    pub(crate) fn insert_eligible_reports(&mut self, ack: &Ack) {
+        for ((chain, height), entry) in ack.progress.delivered.entries().zip(ack.tips.iter()) {
+            if !entry.status.is_forked && entry.status.superseded_by.is_none() {
+                let key = (ack.signer(), chain, entry.tip.incarnation);
+                let highest = self.eligible_heights.entry(key).or_default();
+                *highest = height.max(*highest);
+            }
+        }
+    }
+
     pub(crate) fn insert_ack(&mut self, own_node: NodeId, ack: &Ack) {
         let named = ack.statement.incarnations.get_incarnation(own_node);
         let is_reply = self.new_incarnations.contains(&named);
@@ -78,39 +92,114 @@ fn find_height(world: &World, id: MessageId) -> Height {
     batch.expect("B5: a shown message is delivered").header().height
 }
 
-/// The node on `machine` gives a client the receipt, the certificate or the content of `id`. A node
-/// that has lost that delivery counts as a holder only until its recovery ends.
+/// The node on `machine` gives a subscriber the content of `id`.
 pub(crate) fn check_shown(world: &mut World, machine: usize, id: MessageId) {
-    if world.machines[machine].is_faulty {
-        return;
+    if !world.machines[machine].is_faulty {
+        let height = find_height(world, id);
+        world.history.shown.raise_entry(id.sender, height);
+        world.history.shown_by_node[machine].raise_entry(id.sender, height);
+        let is_early = !world.machines[machine].log.replayed_state.confirmed_cursor().covers(id);
+        world.coverage.add_events("B10: message shown before its confirmation", is_early.into());
+        if is_early {
+            check_holders(world, id.sender, height, world.history.compute_early_quorum());
+        } else {
+            check_confirmed(world, machine, id);
+        }
     }
-    let height = find_height(world, id);
-    let holders = world.list_honest_machines().filter(|it| match it.disk_loss {
-        Some(_) => world.history.ever_delivered[it.node.index()][id.sender] >= height,
-        None => it.log.delivered[id.sender] >= height,
-    });
-    let (holder_count, history) = (holders.count(), &mut world.history);
+}
+
+/// The node on `machine` gives a client the receipt or the certificate of `id`.
+pub(crate) fn check_confirmed(world: &mut World, machine: usize, id: MessageId) {
+    if !world.machines[machine].is_faulty {
+        let height = find_height(world, id);
+        world.history.shown.raise_entry(id.sender, height);
+        world.history.confirmed.raise_entry(id.sender, height);
+        check_holders(world, id.sender, height, world.history.compute_quorum());
+    }
+}
+
+/// A node that has lost the delivery counts as a holder only until it has settled `chain`.
+fn check_holders(world: &World, chain: NodeId, height: Height, min_count: usize) {
+    let is_holder = |machine: &&Machine| {
+        let mut unsettled = machine.log.replayed_state.list_unsettled_chains();
+        if machine.disk_loss.is_some() || unsettled.any(|it| it == chain) {
+            world.history.ever_delivered[machine.node.index()][chain] >= height
+        } else {
+            machine.log.delivered[chain] >= height
+        }
+    };
+    let holder_count = world.list_honest_machines().filter(is_holder).count();
     assert!(
-        holder_count + world.config.faulty_nodes.len() >= history.compute_quorum(),
-        "B9: node {machine} shows {id}, which only {holder_count} honest nodes hold"
+        holder_count + world.config.faulty_nodes.len() >= min_count,
+        "B9, B10: {chain}/{height} is shown, and only {holder_count} honest nodes hold it"
     );
-    let shown = &mut history.shown[id.sender];
-    *shown = height.max(*shown);
 }
 
 /// The node has durably noted a disk loss.
 pub(super) fn record_disk_loss(world: &mut World, machine: usize) {
-    world.history.shown_before_loss[machine] = world.history.shown.clone();
+    world.history.confirmed_before_loss[machine] = world.history.confirmed.clone();
 }
 
-/// S4: the node ends its recovery, so its next message follows all that was shown before (P4).
+/// S4: the node ends its recovery, and has all that was confirmed before.
 pub(super) fn check_recovered(world: &World, machine: usize) {
-    let shown = &world.history.shown_before_loss[machine];
+    let confirmed = &world.history.confirmed_before_loss[machine];
     let delivered = &world.machines[machine].log.delivered;
     assert!(
-        shown.is_within(delivered),
+        confirmed.is_within(delivered),
         "S4: node {machine} ends its recovery at {}, and clients had seen {}",
         describe_heights(delivered),
+        describe_heights(confirmed)
+    );
+}
+
+/// S7: the node has ended a recovery or settled a chain. On each settled chain, it holds what it has
+/// shown, and every shown batch still has its holders.
+pub(super) fn check_settled(world: &World, machine: usize) {
+    let log = &world.machines[machine].log;
+    for (chain, height) in world.history.shown.entries() {
+        check_holders(world, chain, height, world.history.compute_early_quorum());
+        let shown_height = world.history.shown_by_node[machine][chain];
+        assert!(
+            log.delivered[chain] >= shown_height
+                || log.replayed_state.list_unsettled_chains().any(|it| it == chain),
+            "S7: node {machine} has settled chain {chain} without height {shown_height}, which it has shown"
+        );
+    }
+}
+
+/// The node on `machine` has durably decided to show `id` early, with the acks that its process has
+/// received.
+pub(super) fn check_showing(world: &World, machine: usize, id: MessageId) {
+    let (machine, height) = (&world.machines[machine], find_height(world, id));
+    let Some(process) = machine.process.as_ref().filter(|_| !world.config.fault_duration.is_zero())
+    else {
+        return;
+    };
+    let header = world.history.get_delivered(id.sender, height).expect("it is delivered").header();
+    let is_eligible = |&peer: &NodeId| {
+        let key = (peer, id.sender, header.incarnation);
+        peer != machine.node
+            && process.received_reports.eligible_heights.get(&key).is_some_and(|&it| it >= height)
+    };
+    let state = &machine.log.replayed_state;
+    let peer_count = world.committee.node_ids().filter(is_eligible).count();
+    assert!(
+        peer_count > world.committee.max_faulty()
+            && machine.disk_loss.is_none()
+            && state.evidence().all(|evidence| evidence.sender() != id.sender)
+            && state.get_writer_incarnation(id.sender) <= header.incarnation,
+        "B10: node {} shows {id} with {peer_count} eligible reports of peers, or without its own",
+        machine.node
+    );
+}
+
+/// P4: the node on `machine` has signed `header`, so that must follow all that the node has shown.
+pub(super) fn check_own_header(history: &History, machine: usize, header: &Header) {
+    let shown = &history.shown_by_node[machine];
+    assert!(
+        header.message_count == 0 || shown.is_within(&header.dependencies),
+        "P4: node {machine} sends {} after showing {}",
+        describe_batch(header),
         describe_heights(shown)
     );
 }

@@ -1,4 +1,4 @@
-//! The operators, who decide about the holders of retention (G4), and the named consumer's commits.
+//! The operators, who decide about the holders of retention (G4) and about unsettled chains (S7), and the named consumer's commits.
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -19,6 +19,28 @@ pub(super) fn start_operators(world: &mut World) {
     if world.config.is_deleting {
         inspect_nodes(world);
     }
+    // S7: honest peers alone settle every chain.
+    if !world.config.faulty_nodes.is_empty() {
+        settle_nodes(world);
+    }
+}
+
+/// S7: gives each node whose status asks for it the cursors of its subscribers.
+fn settle_nodes(world: &mut World) {
+    for id in list_processes(world) {
+        let warnings = world.get_process(id).replica.status_view().get_status().warnings;
+        if warnings.iter().any(|it| matches!(it, Warning::UnsettledChain { .. })) {
+            let shown = world.history.shown_by_node.get(id.machine);
+            let cursor = shown.map(|it| world.history.to_cursor(it)).unwrap_or_default();
+            world.schedule_task(id, MILLISECOND, move |world| {
+                // A refusal is repeated with the next inspection.
+                world.pass_input(id, |replica, _| {
+                    _ = replica.override_settlement(CommitId(0), &cursor)
+                });
+            });
+        }
+    }
+    world.schedule(SECOND, settle_nodes);
 }
 
 fn commit_cursor(world: &mut World, name: ConsumerName) {

@@ -371,7 +371,7 @@ fn handle_receipt(world: &mut World, index: usize, machine: usize, receipt: &Rec
     let fingerprint = producer.get_instruction(number).fingerprint;
     let name = producer.name.clone();
     checks::check_receipt(world, machine, receipt, fingerprint);
-    checks::check_shown(world, machine, receipt.id);
+    checks::check_confirmed(world, machine, receipt.id);
     checks::record_receipt(world, machine, name, receipt);
 }
 

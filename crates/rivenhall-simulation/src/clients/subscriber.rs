@@ -49,7 +49,7 @@ fn open_stream(world: &mut World, index: usize) -> Option<(ProcessId, Subscripti
     let cursor = world.subscribers[index].cursor.clone();
     let result = world.get_process(id).reader.subscribe(cursor.clone());
     let subscription = check_read(world, index, id, result)?;
-    let delivered = world.history.to_confirmed_cursor(&world.machines[id.machine].log);
+    let delivered = world.history.to_shown_cursor(&world.machines[id.machine].log);
     assert_eq!(
         subscription.is_some(),
         delivered.includes(&cursor),
@@ -77,7 +77,9 @@ fn read_stream(
             world.get_process(id).reader.get_floor_cursor().covers(delivered.last_id());
         world.coverage.add_events("G3: archived message read", is_archived.into());
         checks::check_shown(world, id.machine, delivered.last_id());
-        checks::check_certificate(world, id, delivered.last_id());
+        if world.get_process(id).reader.get_confirmed_cursor().covers(delivered.last_id()) {
+            checks::check_certificate(world, id, delivered.last_id());
+        }
         apply_batch(world, index, delivered)?;
     }
     (!batches.is_empty() || world.random.random_bool(0.9)).then_some(subscription)

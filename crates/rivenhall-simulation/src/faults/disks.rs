@@ -7,7 +7,7 @@ use rivenhall_storage::MemoryFileSystem;
 
 use super::{draw_fault_duration, draw_machine};
 use crate::checks::{self, LogModel};
-use crate::machine::{self, DiskLoss};
+use crate::machine::{self, DiskLoss, Machine};
 use crate::random::MILLISECOND;
 use crate::world::{World, trace};
 
@@ -17,7 +17,14 @@ pub(super) fn has_fault_budget(world: &World, index: usize) -> bool {
     let lost_count = others
         .filter(|it| it.is_damaged || it.disk_loss.is_some() || it.lost_heights.is_some())
         .count();
-    world.config.faulty_nodes.len() + lost_count < world.committee.max_faulty()
+    // B10 tolerates one more node that is faulty, recovering or unsettled.
+    let is_unsettled = |machine: &&Machine| {
+        machine.node.index() != index
+            && machine.log.replayed_state.list_unsettled_chains().next().is_some()
+    };
+    let unsettled_count = world.list_honest_machines().filter(is_unsettled).count();
+    world.config.faulty_nodes.len() + lost_count + unsettled_count.saturating_sub(1)
+        < world.committee.max_faulty()
         && !world.machines[index].is_faulty
         && !world.is_healed()
 }

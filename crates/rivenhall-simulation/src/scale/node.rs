@@ -344,7 +344,7 @@ impl Node {
                     self.log.append_batch(index, batch, is_own, &world.chains);
                 }
                 Record::Ack(ack) => self.log.own_ack = Some(ack),
-                Record::Confirmation(ids) => confirmed_ids.extend(ids),
+                Record::Confirmation(ids) | Record::Showing(ids) => confirmed_ids.extend(ids),
                 _ => {}
             }
         }

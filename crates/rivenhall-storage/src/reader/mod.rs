@@ -79,8 +79,13 @@ impl StoreReader {
         if medium <= self.slowest_medium { Ok(()) } else { Err(StorageError::NotLocal) }
     }
 
-    /// Covers every message whose delivery is durable and confirmed (B9). Clients learn of no other.
+    /// Covers every message that subscribers may see (B9, B10). Clients learn of no other.
     pub fn get_delivered_cursor(&self) -> Cursor {
+        self.store.catalog.read().get_shown_cursor()
+    }
+
+    /// B9: covers every message that has a receipt and a certificate.
+    pub fn get_confirmed_cursor(&self) -> Cursor {
         let catalog = self.store.catalog.read();
         catalog.confirmed.clip_cursor(catalog.progress.to_cursor())
     }
@@ -90,7 +95,13 @@ impl StoreReader {
         self.store.catalog.read().progress.to_cursor()
     }
 
-    /// B9: whether clients may learn of `delivery`.
+    /// B10: whether subscribers may see `delivery`.
+    fn is_shown(&self, delivery: &Delivery) -> bool {
+        let (catalog, id) = (self.store.catalog.read(), subscription::get_last_id(delivery));
+        catalog.early.covers(id) || catalog.confirmed.covers(id)
+    }
+
+    /// B9: whether a quorum has reported `delivery`.
     pub(crate) fn is_confirmed(&self, delivery: &Delivery) -> bool {
         self.store.catalog.read().confirmed.covers(subscription::get_last_id(delivery))
     }

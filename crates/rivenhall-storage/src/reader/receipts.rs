@@ -19,7 +19,7 @@ impl StoreReader {
     /// the refusal, or resumes if there is none.
     ///
     /// B9: a message with neither depends on an unconfirmed delivery. The caller repeats the
-    /// comparison from that message on, once [`Self::get_delivered_cursor`] has changed.
+    /// comparison from that message on, once [`Self::get_confirmed_cursor`] has changed.
     pub fn resolve_comparison(
         &self,
         comparison: &Comparison,
@@ -107,7 +107,7 @@ impl StoreReader {
         is_in_firm: impl Fn(&Delivery) -> bool,
     ) -> Result<Option<Vec<ProducerRun>>> {
         let (key, mut runs) = (producer.to_key(), Vec::new());
-        let confirmed = self.get_delivered_cursor();
+        let confirmed = self.get_confirmed_cursor();
         let mut visited = confirmed.clone();
         for last_id in self.get_logged_cursor().entries() {
             while !visited.covers(last_id) {

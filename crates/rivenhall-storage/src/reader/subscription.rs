@@ -1,7 +1,7 @@
 //! Subscriptions: deliveries in local order from a cursor on, with one copy of each duplicate (D3).
 //!
-//! The *local order* is that of the log, within what is confirmed when a read starts. That includes
-//! everything that its deliveries must follow (B9), so a later read can return to the others.
+//! The *local order* is that of the log, within what subscribers may see when a read starts. That
+//! includes everything that its deliveries must follow (B9, B10), so a later read can return to the others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
@@ -157,11 +157,10 @@ impl StoreReader {
     /// what they must follow, so a read from before a snapshot omits none, and ends at an unconfirmed one.
     fn get_read_limit(&self, cursor: &Cursor) -> Cursor {
         let catalog = self.store.catalog.read();
-        let logged = catalog.progress.to_cursor();
         if cursor.includes(&catalog.progress.get_snapshot_cursor()) {
-            catalog.confirmed.clip_cursor(logged)
+            catalog.get_shown_cursor()
         } else {
-            logged
+            catalog.progress.to_cursor()
         }
     }
 
@@ -475,7 +474,7 @@ impl Subscription {
             self.next_index = *index;
             // This also skips empty batches.
             while !self.cursor.covers(get_last_id(delivery)) {
-                if !self.reader.is_confirmed(delivery)
+                if !self.reader.is_shown(delivery)
                     || !self.read_delivery(*index, delivery, tier, visit)?
                 {
                     return Ok(false);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rivenhall_protocol::{Comparison, Cursor, MaintenanceRequest, Record};
+use rivenhall_protocol::{Comparison, Cursor, LogIndex, MaintenanceRequest, Record};
 use rivenhall_storage::{ArchiveOptions, Archiver, Maintainer, MemoryArchive, StoreReader};
 
 use crate::fixture::{
@@ -84,4 +84,22 @@ fn g3_archive_holds_only_confirmed_deliveries() {
         }
     }
     assert!(hidden_count > 0);
+}
+
+#[test]
+fn b10_early_delivery_has_no_certificate_and_is_shown_also_after_a_restart() {
+    let file_system = format_node(NODE);
+    let mut store = HistoryStore::open(file_system.clone(), SMALL_OPTIONS).unwrap();
+    while assert_confirmed_prefix(&store, &store.reader) == 0 {
+        store.commit_groups(1).unwrap();
+    }
+    let ids = list_delivered_ids(store.list_records());
+    let index = LogIndex(store.state.last_index().0 + 1);
+    store.writer.commit(vec![(index, Record::Showing(ids.clone()))]).unwrap();
+    let restarted = HistoryStore::open(file_system.copy_disk(), SMALL_OPTIONS).unwrap();
+    for reader in [&store.reader, &restarted.reader] {
+        assert_eq!(read_from_cursor(reader, Cursor::default()), ids);
+        assert_eq!(reader.get_confirmed_cursor(), list_confirmed_ids(store.list_records()));
+        assert!(reader.get_certificate(*ids.last().unwrap()).unwrap().is_none());
+    }
 }

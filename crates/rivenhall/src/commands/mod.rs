@@ -15,6 +15,7 @@ mod node;
 mod producer;
 mod publish;
 mod retention;
+mod settle;
 mod status;
 mod subscribe;
 mod tls;
@@ -43,6 +44,7 @@ pub(crate) enum Command {
     Producer(producer::Command),
     #[command(subcommand)]
     Retention(retention::Command),
+    Settle(settle::Arguments),
     #[command(subcommand)]
     Consumer(consumer::Command),
     #[command(subcommand)]
@@ -70,6 +72,7 @@ impl Command {
             Self::Node(command) => node::run(command).await,
             Self::Publish(arguments) => publish::run(arguments).await.map_err(mark_incomplete),
             Self::Subscribe(arguments) => subscribe::run(arguments).await,
+            Self::Settle(arguments) => settle::run(arguments).await,
             Self::Status(arguments) => status::run(arguments).await,
             Self::Digest(arguments) => digest::run(arguments).await,
             Self::Producer(command) => producer::run(command).await,

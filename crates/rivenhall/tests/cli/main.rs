@@ -20,6 +20,7 @@ mod publish;
 mod retention;
 mod runbook;
 mod script;
+mod settle;
 mod slow_disk;
 #[path = "../../../rivenhall-client/tests/client/slow_proxy.rs"]
 mod slow_proxy;

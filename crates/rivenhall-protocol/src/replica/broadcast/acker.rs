@@ -63,7 +63,10 @@ impl Acker {
         });
         let report =
             newest.filter(|ack| state.delivered_heights().eq(ack.progress.delivered.values()));
-        let current = report.filter(|ack| ack.progress.released == *state.released_heights());
+        let current = report.filter(|ack| {
+            ack.progress.status == state.get_signer_status()
+                && ack.progress.released == *state.released_heights()
+        });
         self.timeout = match (newest, report, current) {
             (None, _, _) => *self.extended_at.insert(now),
             // B9: clients wait for the report. It does not make the next vote wait.
@@ -88,7 +91,8 @@ fn sign_ack(
     let tips = state.list_tip_entries();
     let (counter, incarnations) = (state.ack_counter() + 1, state.get_incarnation_view());
     let delivered = state.delivered_heights().collect();
-    let progress = Progress::new(delivered, state.released_heights().clone());
+    let released = state.released_heights().clone();
+    let progress = Progress { delivered, released, status: state.get_signer_status() };
     let ack =
         Ack::sign(state.node(), counter, incarnations, tips, progress, state.committee(), key);
     let ack = Arc::new(VerifiedAck(ack));

@@ -1,4 +1,5 @@
 //! B9: the ready round. Clients learn of a delivery only once q nodes have reported it.
+//! B10: subscribers need only f+2 eligible reports.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -105,7 +106,8 @@ impl Confirmations {
     }
 }
 
-/// Confirms what q nodes have reported, and releases the session events that waited for that.
+/// Confirms what q nodes have reported, shows what f+2 have, and releases the session events that
+/// waited for a confirmation.
 pub(in crate::replica) fn confirm_deliveries(
     own_report: OwnReport,
     recent_announcers: &[NodeId],
@@ -118,6 +120,15 @@ pub(in crate::replica) fn confirm_deliveries(
     if let Some((first_index, cursor)) = outbox.confirmations.queue.take_reported(has_reports) {
         let index = outbox.append_record(state, Record::Confirmation(cursor.entries().collect()));
         outbox.confirmations.unsynced.push_back((index, first_index));
+    }
+    if state.committee().has_early_showing() && matches!(own_report, OwnReport::Valid) {
+        let cursor = outbox.confirmations.queue.mark_shown(|delivery| {
+            let (chain, slot) = (delivery.last_id.sender, (delivery.incarnation, delivery.height));
+            tally.has_eligible_reports(chain, slot, recent_announcers, state)
+        });
+        if cursor.entries().next().is_some() {
+            outbox.append_record(state, Record::Showing(cursor.entries().collect()));
+        }
     }
     for output in outbox.confirmations.take_events(state) {
         outbox.push_confirmed(output);

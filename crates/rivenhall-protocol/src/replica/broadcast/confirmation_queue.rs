@@ -1,16 +1,17 @@
-//! B9: the unconfirmed deliveries, and the order in which they may be confirmed.
+//! B9, B10: the unconfirmed deliveries, and the order in which they may be shown and confirmed.
 //!
 //! A delivery waits for its own reports and for its *prerequisites*: its parent, its dependencies,
 //! the batches that meet its requirements, and the earlier copies that it is linked to (D3). All of
 //! those precede it in the log. So the confirmed deliveries, in log order, are always an order in
-//! which the node could have delivered them, and a reader needs to know only their set.
+//! which the node could have delivered them, and a reader needs to know only their set. The same holds
+//! for the deliveries that are shown or confirmed.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::state::DurableState;
 use crate::state::record::Delivery;
+use crate::state::{DurableState, PendingBatch};
 use crate::types::cursor::Cursor;
-use crate::types::ids::{Height, LogIndex, MessageId, NodeId, Sequence};
+use crate::types::ids::{Height, Incarnation, LogIndex, MessageId, NodeId, Sequence};
 use crate::types::names::ProducerKey;
 use crate::types::summary::RequiredNumber;
 
@@ -23,6 +24,7 @@ const DENSE_DELIVERIES_PER_CHAIN: usize = 4;
 #[derive(Clone, Debug)]
 pub(super) struct UnconfirmedDelivery {
     pub(super) height: Height,
+    pub(super) incarnation: Incarnation,
     pub(super) last_id: MessageId,
     /// At most the index of its record.
     pub(super) index: LogIndex,
@@ -30,12 +32,22 @@ pub(super) struct UnconfirmedDelivery {
     first_sequence: Sequence,
     /// Those on other chains that were unconfirmed at the delivery. Mostly there is none.
     prerequisites: Vec<(NodeId, Height)>,
+    /// This many leading `prerequisites` are known to be shown.
+    shown_prerequisite_count: usize,
     run_count: usize,
+}
+
+impl UnconfirmedDelivery {
+    fn is_empty(&self) -> bool {
+        self.first_sequence > self.last_id.sequence
+    }
 }
 
 #[derive(Clone, Debug, Default)]
 struct ChainQueue {
     deliveries: VecDeque<UnconfirmedDelivery>,
+    /// B10: this many leading `deliveries` are shown.
+    shown_count: usize,
     /// By producer and first number, the height of each run in `deliveries` and of some before them.
     run_heights: BTreeMap<(ProducerKey, u64), Height>,
     /// The runs in `deliveries`.
@@ -57,8 +69,14 @@ impl ChainQueue {
         Some(self.deliveries[count.checked_sub(1)?].height)
     }
 
+    /// Every height below the result is shown or confirmed, if it is delivered.
+    fn get_first_hidden_height(&self) -> Height {
+        self.deliveries.get(self.shown_count).map_or(Height(u64::MAX), |it| it.height)
+    }
+
     fn pop_delivery(&mut self) -> Option<UnconfirmedDelivery> {
         let delivery = self.deliveries.pop_front()?;
+        self.shown_count = self.shown_count.saturating_sub(1);
         self.run_count -= delivery.run_count;
         if self.run_heights.len() > 2 * self.run_count {
             self.run_heights.retain(|_, height| *height > delivery.height);
@@ -89,10 +107,12 @@ impl ConfirmationQueue {
             let last_id = state.get_last_message(sender);
             (!state.is_confirmed(last_id)).then(|| UnconfirmedDelivery {
                 height: state.get_chain(sender).delivered_height(),
+                incarnation: state.get_chain(sender).delivered_tip().incarnation,
                 last_id,
                 index,
                 first_sequence: last_id.sequence,
                 prerequisites: Vec::new(),
+                shown_prerequisite_count: 0,
                 run_count: 0,
             })
         };
@@ -115,7 +135,9 @@ impl ConfirmationQueue {
             *self = Self::new(oldest.index, state);
         }
         let &Delivery { chain: sender, height, first_sequence, .. } = delivery;
-        let prerequisites = self.list_prerequisites(delivery, state);
+        let batch = state.get_chain(sender).get_pending(height);
+        let batch = batch.expect("a batch is stored until its delivery");
+        let prerequisites = self.list_prerequisites(delivery, batch, state);
         let (chain, run_count) = (&mut self.chains[sender.index()], delivery.producers.len());
         self.item_count += 1 + run_count + prerequisites.len();
         chain.run_count += run_count;
@@ -124,10 +146,12 @@ impl ConfirmationQueue {
         let sequence = Sequence(first_sequence.0 + u64::from(delivery.message_count) - 1);
         chain.deliveries.push_back(UnconfirmedDelivery {
             height,
+            incarnation: batch.header.incarnation,
             last_id: MessageId { sender, sequence },
             index: LogIndex(state.last_index().0 + 1),
             first_sequence,
             prerequisites,
+            shown_prerequisite_count: 0,
             run_count,
         });
         self.first_heights[sender.index()] = chain.deliveries[0].height;
@@ -137,11 +161,9 @@ impl ConfirmationQueue {
     fn list_prerequisites(
         &self,
         delivery: &Delivery,
+        batch: &PendingBatch,
         state: &DurableState,
     ) -> Vec<(NodeId, Height)> {
-        let chain = state.get_chain(delivery.chain);
-        let batch =
-            chain.get_pending(delivery.height).expect("a batch is stored until its delivery");
         let dependencies = batch.header.dependencies.entries();
         let mut prerequisites = Vec::from_iter(dependencies.filter(|&(chain, height)| {
             height >= self.first_heights[chain.index()] && chain != delivery.chain
@@ -182,9 +204,8 @@ impl ConfirmationQueue {
         &mut self,
         mut has_reports: impl FnMut(NodeId, Height) -> bool,
     ) -> Option<(LogIndex, Cursor)> {
-        let mut is_reported = |it: &UnconfirmedDelivery| {
-            it.first_sequence > it.last_id.sequence || has_reports(it.last_id.sender, it.height)
-        };
+        let mut is_reported =
+            |it: &UnconfirmedDelivery| it.is_empty() || has_reports(it.last_id.sender, it.height);
         let unreported = &self.group[self.reported_count..];
         self.reported_count += unreported.iter().take_while(|it| is_reported(it)).count();
         if self.reported_count < self.group.len() {
@@ -213,7 +234,7 @@ impl ConfirmationQueue {
                     self.item_count -= 1 + delivery.run_count;
                     self.first_heights[chain_index] =
                         chain.deliveries.front().map_or(Height(u64::MAX), |it| it.height);
-                    if delivery.first_sequence <= delivery.last_id.sequence {
+                    if !delivery.is_empty() {
                         cursor.advance(delivery.last_id);
                         first_index = first_index.into_iter().chain([delivery.index]).min();
                     }
@@ -222,5 +243,43 @@ impl ConfirmationQueue {
             is_pass_due = is_any_blocked && self.item_count < initial_item_count;
         }
         Some((first_index?, cursor))
+    }
+
+    /// B10: marks every delivery as shown that passes `has_reports`, and whose prerequisites are shown
+    /// or confirmed. Returns their last messages.
+    pub(super) fn mark_shown(
+        &mut self,
+        mut has_reports: impl FnMut(&UnconfirmedDelivery) -> bool,
+    ) -> Cursor {
+        let (mut cursor, mut is_pass_due) = (Cursor::default(), self.group.is_empty());
+        while is_pass_due {
+            let (mut has_progressed, mut is_any_blocked) = (false, false);
+            for chain_index in 0..self.chains.len() {
+                while let ChainQueue { deliveries, shown_count, .. } = &self.chains[chain_index]
+                    && let Some(delivery) = deliveries.get(*shown_count)
+                {
+                    let is_shown = |&&(chain, height): &&(NodeId, Height)| {
+                        height < self.chains[chain.index()].get_first_hidden_height()
+                    };
+                    let unchecked =
+                        delivery.prerequisites.iter().skip(delivery.shown_prerequisite_count);
+                    let count =
+                        delivery.shown_prerequisite_count + unchecked.take_while(is_shown).count();
+                    let is_blocked = count < delivery.prerequisites.len();
+                    let is_shown = !is_blocked && (delivery.is_empty() || has_reports(delivery));
+                    cursor.extend((is_shown && !delivery.is_empty()).then_some(delivery.last_id));
+                    let chain = &mut self.chains[chain_index];
+                    chain.deliveries[chain.shown_count].shown_prerequisite_count = count;
+                    is_any_blocked |= is_blocked;
+                    if !is_shown {
+                        break;
+                    }
+                    chain.shown_count += 1;
+                    has_progressed = true;
+                }
+            }
+            is_pass_due = is_any_blocked && has_progressed;
+        }
+        cursor
     }
 }

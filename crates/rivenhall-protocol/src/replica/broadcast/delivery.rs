@@ -43,6 +43,7 @@ impl WorkList {
             Record::Ack(_)
             | Record::PeerAck(_)
             | Record::Confirmation(_)
+            | Record::Showing(_)
             | Record::Evidence(_)
             | Record::Abandonment { .. }
             | Record::ProducerExpiry(_)

@@ -16,7 +16,7 @@ use crate::state::record::{Quorum, Record};
 use crate::state::{Chain, DurableState};
 use crate::types::ack::VerifiedAck;
 use crate::types::chain_vector::Position;
-use crate::types::header::Header;
+use crate::types::header::{Header, Slot};
 use crate::types::ids::{Height, LogIndex, NodeId};
 
 #[derive(Clone, Debug)]
@@ -24,7 +24,9 @@ pub(crate) struct Tally {
     queues: AckQueues,
     votes: VoteIndex,
     reports: ReportCounters,
-    /// What those three have counted for: the sum of the known incarnations, which only rise, the
+    /// B10 asks about higher heights than B9, so it has its own windows.
+    early_reports: ReportCounters,
+    /// What those four have counted for: the sum of the known incarnations, which only rise, the
     /// excluded nodes, and this node's report.
     incarnation_sum: u128,
     excluded: Vec<NodeId>,
@@ -43,6 +45,7 @@ impl Tally {
             queues: AckQueues::new(committee),
             votes: VoteIndex::new(committee),
             reports: ReportCounters::default(),
+            early_reports: ReportCounters::default(),
             incarnation_sum: 0,
             excluded: Vec::new(),
             own_report: OwnReport::Valid,
@@ -61,7 +64,7 @@ impl Tally {
             (self.incarnation_sum, self.excluded) = (incarnation_sum, excluded.to_vec());
             self.queues.clear_checks();
             self.votes.reset_missing_counts();
-            self.reports = ReportCounters::default();
+            (self.reports, self.early_reports) = Default::default();
         }
     }
 
@@ -124,6 +127,7 @@ impl Tally {
             return false;
         }
         self.reports.handle_ack(signer);
+        self.early_reports.handle_ack(signer);
         let has_lost_disk = previous.is_some_and(|it| it.statement.version().0 < version.0);
         if has_lost_disk {
             self.delivered_heights.iter_column(signer).for_each(|claim| *claim = Height(0));
@@ -217,6 +221,42 @@ impl Tally {
         list_exclusions(recent_announcers).any(|excluded| {
             has_quorum(excluded, true)
                 || (own_report != OwnReport::Valid && has_quorum(excluded, false))
+        })
+    }
+
+    /// B10: whether f+2 nodes have eligible reports of the batch at `slot`. This node must have
+    /// delivered it, and be able to sign.
+    pub(crate) fn has_eligible_reports(
+        &mut self,
+        chain: NodeId,
+        (incarnation, height): Slot,
+        recent_announcers: &[NodeId],
+        state: &DurableState,
+    ) -> bool {
+        self.update_incarnations(recent_announcers, state);
+        list_exclusions(recent_announcers).any(|excluded| {
+            let min_peer_count =
+                self.max_faulty + 1 + usize::from(excluded.contains(&state.node()));
+            let counter =
+                self.early_reports.get_counter(!excluded.is_empty(), true, self.node_count);
+            counter.update_reports(|signer| {
+                let ack = self.queues.find_current(signer, excluded, state)?;
+                (signer != state.node()).then(|| Arc::clone(&ack.progress))
+            });
+            // That count ignores eligibility, but reads no ack.
+            if counter.count_reports(chain, height) < min_peer_count
+                || !state.get_tip_entry(chain).is_eligible(incarnation)
+            {
+                return false;
+            }
+            let is_eligible = |&peer: &NodeId| {
+                self.queues.find_current(peer, excluded, state).is_some_and(|ack| {
+                    ack.progress.delivered[chain] >= height
+                        && ack.get_entry(chain).is_eligible(incarnation)
+                })
+            };
+            let peers = state.committee().node_ids().filter(|&peer| peer != state.node());
+            peers.filter(is_eligible).nth(min_peer_count - 1).is_some()
         })
     }
 }

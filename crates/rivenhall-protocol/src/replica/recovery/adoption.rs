@@ -11,6 +11,7 @@ use std::time::Duration;
 use super::QUERY_INTERVAL;
 use super::coverage::{Report, is_reply};
 use super::exchange::{ANNOUNCEMENT_INTERVAL, Exchange, send_announcement};
+use super::settlement::Settlement;
 use crate::crypto::SigningKey;
 use crate::replica::broadcast::intake;
 use crate::replica::broadcast::lineage::Lineage;
@@ -33,8 +34,8 @@ const SCAN_INTERVAL: Duration = Duration::from_millis(50);
 #[derive(Clone, Debug, Default)]
 pub(super) struct Adoption {
     nonce: u128,
-    /// S3: the lowest round that is above every forgotten announcement.
-    min_round: u64,
+    /// This node's highest incarnation according to S2.
+    revealed: Incarnation,
     /// The final one. Never taken from the disk, which may be older than that incarnation's
     /// statements.
     announcement: Option<SignedAnnouncement>,
@@ -50,8 +51,7 @@ pub(super) struct Adoption {
 impl Adoption {
     /// `state` has the announcements in the responses of S2.
     pub(super) fn new(nonce: u128, state: &DurableState) -> Self {
-        let round = state.get_incarnation(state.node()).round();
-        Self { nonce, min_round: round + Incarnation::ROUNDS_PER_RECOVERY, ..Self::default() }
+        Self { nonce, revealed: state.get_incarnation(state.node()), ..Self::default() }
     }
 
     pub(super) fn timeout(&self) -> Duration {
@@ -113,6 +113,7 @@ impl Adoption {
         &mut self,
         now: Duration,
         key: &SigningKey,
+        settlement: &Settlement,
         tally: &Tally,
         state: &mut DurableState,
         outbox: &mut Outbox,
@@ -126,6 +127,9 @@ impl Adoption {
         let quorum = state.committee().quorum();
         self.covered_count = self.announcement.as_ref().map_or(0, |_| report_count.min(quorum));
         if self.covered_count == quorum {
+            if let Some(record) = settlement.create_record(self.revealed, state) {
+                outbox.append_record(state, record);
+            }
             complete_recovery(state, outbox);
             return self.announcement.take();
         } else if report_count >= quorum || highest == Incarnation(0) {
@@ -150,7 +154,9 @@ impl Adoption {
     ) {
         let (committee, node) = (state.committee(), state.node());
         let incarnation = state.get_incarnation(node).create_successor(self.nonce);
-        let incarnation = incarnation.with_final(incarnation.round() >= self.min_round);
+        // The lowest round that is above every forgotten announcement.
+        let min_round = self.revealed.round() + Incarnation::ROUNDS_PER_RECOVERY;
+        let incarnation = incarnation.with_final(incarnation.round() >= min_round);
         let content = Announcement { epoch: committee.epoch(), node, incarnation };
         let announcement = SignedAnnouncement::new(content, committee, key);
         intake::store_announcement(&announcement, state, outbox);

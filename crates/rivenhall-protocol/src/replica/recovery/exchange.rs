@@ -118,6 +118,11 @@ pub(super) fn send_response(
         announcements: state.list_all_announcements().cloned().collect(),
         evidence: state.evidence().cloned().collect(),
     });
+    // S7: only a whole ack shows which chains the peer had stopped reporting eligibly.
+    if let Some(ack) = tally.get_newest_ack(peer).filter(|_| state.committee().has_early_showing())
+    {
+        outbox.push_output(Output::Send(peer, Outgoing::Message(PeerMessage::Ack(ack.clone()))));
+    }
     send_message(peer, RecoveryMessage::Response { nonce, statements }, outbox);
     // A peer that stores a superseded branch does not know at which height to fetch these.
     for batch in state.chains().iter().flat_map(Chain::pending_openings) {

@@ -28,13 +28,15 @@ use crate::crypto::SigningKey;
 use crate::crypto::signed::{Signable, Signed};
 use crate::state::record::Record;
 use crate::state::{DurableState, RecoveryRecord};
-use crate::types::ack::{Ack, AckStatement, ReleaseProof};
+use crate::types::ack::{Ack, AckStatement, ReleaseProof, VerifiedAck};
 use crate::types::batch::VerifiedBatch;
+use crate::types::cursor::Cursor;
 use crate::types::header::Header;
-use crate::types::ids::{Incarnation, NodeId};
+use crate::types::ids::{Incarnation, MessageId, NodeId};
 use crate::types::incarnation::SignedAnnouncement;
-use crate::types::output::{Outgoing, Output, Phase};
+use crate::types::output::{Outgoing, Output, Phase, SettlementError};
 use crate::types::progress::Progress;
+use crate::types::warning::Warning;
 use crate::wire::PeerMessage;
 use crate::wire::recovery_message::{RecoveryMessage, Statements};
 
@@ -117,7 +119,10 @@ impl Recovery {
             Mode::Signing => {
                 // O6
                 let is_opening = !state.is_own_chain_open() && !state.is_chain_ended(state.node());
-                match state.list_unsettled_chains().count() + usize::from(is_opening) {
+                let unsettled = state.list_unsettled_chains();
+                let awaited = unsettled.filter(|&chain| state.is_settlement_awaited(chain));
+                let chains = BTreeSet::from_iter(awaited.chain(state.list_unresolved_tips()));
+                match chains.len() + usize::from(is_opening) {
                     0 => Phase::Active,
                     chain_count => Phase::Settling { chain_count },
                 }
@@ -258,6 +263,35 @@ impl Recovery {
         intake::store_announcement(announcement, state, outbox);
     }
 
+    pub(super) fn handle_own_ack(&mut self, ack: &Arc<VerifiedAck>) {
+        self.settlement.handle_own_ack(ack);
+    }
+
+    pub(super) fn list_warnings(&self) -> impl Iterator<Item = Warning> {
+        self.settlement.warnings.iter().cloned()
+    }
+
+    /// S7: lets the node publish after `cursor`, although chains are unsettled.
+    pub(super) fn override_settlement(
+        &mut self,
+        cursor: &Cursor,
+        state: &mut DurableState,
+        outbox: &mut Outbox,
+    ) -> Result<(), SettlementError> {
+        if !self.can_sign() {
+            return Err(SettlementError::Recovering(self.get_phase(state)));
+        }
+        let is_missing = |id: &MessageId| state.get_last_message(id.sender).sequence < id.sequence;
+        if let Some(id) = cursor.entries().find(is_missing) {
+            return Err(SettlementError::Undelivered(id));
+        }
+        if state.list_unsettled_chains().any(|chain| state.is_settlement_awaited(chain)) {
+            outbox.append_record(state, Record::Recovery(RecoveryRecord::SettlementOverride));
+            self.settlement.warnings.clear();
+        }
+        Ok(())
+    }
+
     pub(super) fn handle_peer_ack(&mut self, ack: &Ack, state: &DurableState) {
         if exchange::has_unproven_claim(ack, state) {
             self.exchange.schedule_request(ack.signer());
@@ -327,7 +361,7 @@ impl Recovery {
         if let Mode::Recovering(adoption) = mode
             && now >= adoption.timeout()
         {
-            announcement = adoption.advance(now, key, tally, state, outbox);
+            announcement = adoption.advance(now, key, settlement, tally, state, outbox);
             if state.is_recovering() {
                 adoption.send_queries(now, intake.lineages(), exchange, state, outbox);
             } else {
@@ -335,7 +369,7 @@ impl Recovery {
             }
         }
         if matches!(mode, Mode::Signing) {
-            settlement.advance(now, state, outbox);
+            settlement.advance(now, tally, state, outbox);
         }
         exchange.send_requests(now, *nonce, outbox);
         announcement
