@@ -13,6 +13,7 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [confirmation](confirmation.md) | Clients learn of a delivery only after a quorum has reported it |
 | [causal-confirmation](causal-confirmation.md) | A batch is confirmed after its causal past, instead of after the whole log before it |
 | [early-showing](early-showing.md) | Subscribers see a batch at `f+2` reports, and a recovered node settles each chain |
+| [report-latency](report-latency.md) | Central nodes no longer wait longer, because their reports are now critical |
 | [membership](membership.md) | Epochs without an agreed cut; seals beside early showing, with [all searches](membership-searches.md) |
 | [pacing](pacing.md) | Intervals follow a token bucket and the lateness of timeouts |
 | [replica-cost](replica-cost.md) | A work list of chains, running counts of votes, and the cost of lagging |

@@ -74,3 +74,7 @@ that a node's messages follow what it has shown. Its operator settles a node onl
 
 Five tests had expected a node to publish although a silent or stopped sender had announced just before its disk loss. That is the cost under P4.
 The four with a liar now apply the operator's decision first, which lifts nothing but S7. The fifth expects the wait until the stopped node returns.
+
+`starvation` compares a starved node's latency with an idle one's, less a constant for the reports. Early showing lowered only the idle latency, so
+those tests now wait for confirmations, as they did before. Their constant fell from 80 to the measured 66 ms, which lowers every absolute limit. The
+limit of the one relative assertion was 245 ms in log order, and is 227 ms now.

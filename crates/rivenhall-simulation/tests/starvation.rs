@@ -10,7 +10,7 @@ const SLOW_NODE: NodeId = NodeId(9);
 /// What receiving the load takes by the simulator's costs. Relaying takes as much again.
 const RECEIVING_CORES: f64 = 0.085;
 /// B9: what the reports add to the p99.
-const CONFIRMATION_MS: u128 = 80;
+const CONFIRMATION_MS: u128 = 66;
 
 /// `capacities` has the seconds from which the slow node has a multiple of `RECEIVING_CORES`.
 fn create_run(duration_seconds: u64, capacities: &[(u64, f64)]) -> LatencyRun {

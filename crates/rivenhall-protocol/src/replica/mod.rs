@@ -653,8 +653,7 @@ impl Replica {
         if self.fetcher.is_following() {
             self.peers.handle_local_pause(now);
         }
-        let has_checked =
-            self.peers.advance(now, self.pacer.common_interval(), &self.tally, outbox);
+        let has_checked = self.peers.advance(now, self.pacer.ack_interval(), &self.tally, outbox);
         let is_overloaded = self.peers[self.state.node()].overload_level > 0;
         self.pacer.handle_remoteness(self.peers.remoteness.excess_ms, is_overloaded);
         let view = create_view!(self, now);

@@ -4,7 +4,7 @@
 //! the intervals are short only for a burst, and stretch while most nodes are short of CPU. The
 //! sign of that is how late timeouts fire (see `journal/pacing.md`).
 //!
-//! Under sustained load, remote nodes wait less and central ones longer, at the same total cost.
+//! Under sustained load, remote nodes send their batches more often.
 
 use std::time::Duration;
 
@@ -33,8 +33,6 @@ const FLUSHES_PER_INTERVAL: u32 = 4;
 /// Under sustained load, inputs are read this often, and at least every [`MAX_INPUT_POLL_INTERVAL`].
 const INPUT_POLLS_PER_INTERVAL: u32 = 5;
 const MAX_INPUT_POLL_INTERVAL: Duration = Duration::from_millis(8);
-/// A central node extends its interval by at most this fraction, which bounds a hot sender's bursts.
-const MAX_EXTENSION_RATIO: f64 = 0.7;
 /// Consumers commit their cursors this often, so a longer wait would save no sync.
 const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -61,8 +59,6 @@ pub(crate) struct Pacer {
     settings: Settings,
     min_interval: Duration,
     sustained_interval: Duration,
-    /// What a central node adds to that.
-    extension: Duration,
     /// A remote node sends two batches per ack.
     is_remote: bool,
     /// The tokens that the bucket lacked after the last ack, and the time of that ack.
@@ -87,7 +83,6 @@ impl Pacer {
             throttle: Throttle::new(&settings, node_count),
             settings,
             min_interval,
-            extension: Duration::ZERO,
             is_remote: false,
             sustained_interval: sustained_interval
                 .min(MAX_SUSTAINED_INTERVAL)
@@ -104,21 +99,16 @@ impl Pacer {
     }
 
     pub(crate) fn batch_interval(&self) -> Duration {
-        let interval = self.compute_own_interval() / self.count_batches_per_ack();
+        let interval = self.compute_interval() / self.count_batches_per_ack();
         self.settings.batch_interval.unwrap_or(interval)
     }
 
     /// A quorum takes the earliest acks of its last region, so no node gains from acking more often.
     pub(crate) fn ack_interval(&self) -> Duration {
-        self.settings.ack_interval.unwrap_or(self.compute_own_interval())
-    }
-
-    /// The ack interval of the median node, which timeouts for peers are based on.
-    pub(crate) fn common_interval(&self) -> Duration {
         self.settings.ack_interval.unwrap_or(self.compute_interval())
     }
 
-    /// The same without the stretch. A starved node must not also scan for its gaps less often.
+    /// The ack interval without the stretch. A starved node must not also scan for its gaps less often.
     pub(crate) fn base_interval(&self) -> Duration {
         self.settings.ack_interval.unwrap_or(self.get_unstretched_interval())
     }
@@ -147,11 +137,7 @@ impl Pacer {
         }
         // How much earlier or later this node's messages complete than the median node's.
         let difference = Duration::from_millis(excess_ms.unsigned_abs().into()) / 2;
-        let max_extension = self.sustained_interval.mul_f64(MAX_EXTENSION_RATIO);
         let half_interval = self.sustained_interval / 2;
-        // Once remote nodes wait less, those near the median have no time to spare either.
-        let is_central = excess_ms < 0 && difference >= half_interval;
-        self.extension = difference.min(max_extension) * is_central.into();
         self.is_remote = excess_ms > 0
             && (self.min_interval..=difference).contains(&half_interval)
             && !is_overloaded;
@@ -159,11 +145,6 @@ impl Pacer {
 
     fn count_batches_per_ack(&self) -> u32 {
         1 + u32::from(self.is_remote && self.is_load_sustained)
-    }
-
-    fn compute_own_interval(&self) -> Duration {
-        let extended = (self.sustained_interval + self.extension) * self.is_load_sustained.into();
-        self.compute_interval().max(extended)
     }
 
     fn get_unstretched_interval(&self) -> Duration {
@@ -202,7 +183,7 @@ impl Pacer {
     /// size, so that a short gap in sustained load does not start a burst.
     pub(crate) fn handle_own_ack(&mut self, now: Duration) {
         // A configured or stretched interval limits the acks too, so it must not refill the bucket.
-        let token_duration = 2 * self.sustained_interval.max(self.common_interval());
+        let token_duration = 2 * self.sustained_interval.max(self.ack_interval());
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.acked_at, now));
         let deficit =
             (self.token_deficit - elapsed.div_duration_f64(token_duration)).max(0.0) + 1.0;
@@ -262,20 +243,19 @@ mod tests {
     }
 
     #[test]
-    fn remote_node_batches_more_often_and_central_node_waits_longer() {
+    fn only_a_remote_node_batches_more_often() {
         let get_intervals_ms = |ack_count, excess_ms, is_overloaded| {
             let mut pacer = Pacer::new(Settings::default(), 64);
             (0..ack_count).for_each(|_| pacer.handle_own_ack(Duration::ZERO));
             pacer.handle_remoteness(excess_ms, is_overloaded);
-            [pacer.batch_interval(), pacer.ack_interval(), pacer.common_interval()]
-                .map(|interval| interval.as_millis())
+            [pacer.batch_interval(), pacer.ack_interval()].map(|interval| interval.as_millis())
         };
         assert_eq!(
-            [54, 8, -18, -40, -400].map(|excess_ms| get_intervals_ms(9, excess_ms, false)),
-            [[15, 30, 30], [30, 30, 30], [30, 30, 30], [50, 50, 30], [51, 51, 30]]
+            [54, 8, -400].map(|excess_ms| get_intervals_ms(9, excess_ms, false)),
+            [[15, 30], [30, 30], [30, 30]]
         );
-        assert_eq!(get_intervals_ms(9, 54, true), [30; 3]);
-        assert_eq!([54, -60].map(|excess_ms| get_intervals_ms(1, excess_ms, false)), [[9; 3]; 2]);
+        assert_eq!(get_intervals_ms(9, 54, true), [30; 2]);
+        assert_eq!([54, -60].map(|excess_ms| get_intervals_ms(1, excess_ms, false)), [[9; 2]; 2]);
     }
 
     #[test]

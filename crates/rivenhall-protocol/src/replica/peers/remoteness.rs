@@ -1,7 +1,7 @@
 //! How far this node is from a quorum, compared with the other nodes.
 //!
 //! A message takes about the mean of its sender's and its receiver's round trips to a quorum. So the
-//! most remote nodes set the tail latency, and central ones have time to spare.
+//! most remote nodes set the tail latency.
 
 use std::time::Duration;
 
