@@ -61,6 +61,8 @@ Nothing was measured across regions.
 - **A healthy sibling was taken over** for expiring a producer 20 s later, by its own clock. For producers, the holder must now be disconnected.
 - **The same tester's failover times,** with round trips of 40 to 120 ms, against 5fc7d67: a kill 0.65 s against 1.7 s, a pause 1.5 against 1.1, and
   a kill with an immediate restart 2.2 in both. Cuts were equal too: 1.1 to 1.7 s for a whole host, 3.1 s for the peers alone, and over 6.3 s for a host that cannot receive.
+- **Congestion must not veto a takeover.** At first it did, and a liar of any firm can feign it with false timestamps. A simulator run with
+  tokens showed a node that took nothing over for 600 s. The input delay now only extends the timeout.
 - **A cost:** a superseded node publishes nothing until it has delivered the handover and its dependencies. Behind a link of 300 kB/s, it refused
   for all of 15 s, where 5fc7d67 gave a receipt after 8 s.
 

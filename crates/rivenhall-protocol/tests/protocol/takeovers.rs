@@ -482,3 +482,19 @@ fn o5_expired_producer_causes_a_takeover_only_of_a_disconnected_sibling() {
     run_without(&mut cluster, 0, 6 * SECOND);
     assert_eq!(count_takeovers(&cluster.nodes[1]), 1);
 }
+
+/// Node 3, of another firm, sends most of the load with false timestamps.
+#[test]
+fn o5_congestion_delays_a_takeover_only_by_the_input_delay() {
+    let (mut cluster, payload) = (create_cluster(4, 2), "x".repeat(200_000));
+    cluster.nodes[1].replica.handle_queue_delay(NodeId(3), SECOND);
+    for number in 1..=22 {
+        cluster.nodes[3].submit_numbers(1, number..=number, &payload);
+        if number == 3 {
+            cluster.nodes[1].submit_numbers(1, 2..=2, "b");
+        }
+        run_without(&mut cluster, 0, 2 * STEP);
+        assert!(number > 14 || count_takeovers(&cluster.nodes[1]) == 0, "number {number}");
+    }
+    assert_eq!(count_takeovers(&cluster.nodes[1]), 1);
+}

@@ -99,7 +99,9 @@ impl Trigger {
             };
         let backoff_factor = if has_backoff { 1 << self.backoff_exponent } else { 1 };
         let timeout = cause.get_timeout() * backoff_factor * state.committee().period_factor();
-        let is_due = duration >= timeout && can_judge(chain, demand, state);
+        // What ends the wait may be queued. A liar can feign that, so it must not prevent a takeover.
+        let input_delay = demand.peers.input_delay() * u32::from(chain != state.node());
+        let is_due = duration >= timeout + input_delay && can_judge(chain, demand, state);
         self.cause = (!is_due).then_some((cause, duration));
         if is_due && has_backoff {
             self.backoff_exponent = MAX_BACKOFF_EXPONENT.min(self.backoff_exponent + 1);
@@ -110,13 +112,13 @@ impl Trigger {
 
 /// Whether this node would have seen what ends a wait for `chain`, and could finish an attempt.
 fn can_judge(chain: NodeId, demand: &Demand, state: &DurableState) -> bool {
-    let Demand { peers, tally, is_current, .. } = demand;
+    let Demand { tally, is_current, .. } = demand;
     if chain == state.node() {
         let known_height =
             tally.compute_known_height(chain).max(state.own_chain().certified_height());
         state.own_chain().delivered_height() >= known_height
     } else {
-        *is_current && !peers.is_congested()
+        *is_current
     }
 }
 
