@@ -10,15 +10,19 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::Parser;
+use parking_lot::Mutex;
 use procfs::process::Process;
-use rivenhall_api::CommitteeFile;
 use rivenhall_api::tls::{create_config_builder, load_certificate_chain, load_private_key};
+use rivenhall_api::{CommitteeFile, Profile, load_toml};
 use rivenhall_client::{Client, SubscribeOptions};
 use rivenhall_node::process::NodeProcess;
 use rivenhall_node::provision::{ClusterPlan, PORTS_PER_NODE, generate_cluster, reserve_ports};
 use rivenhall_node::{NodeConfig, load_signing_key};
 use rivenhall_protocol::{Committee, NodeId, PeerMessage, RecoveryMessage};
 use rivenhall_simulation::synthetic::{Frame, OWN_NODE, Regions, STEP, SyntheticLoad};
+use rivenhall_testbed::starve_cores;
+use rustix::process::Pid;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
@@ -35,6 +39,8 @@ const COMPACT_ACK: u8 = 4;
 /// The wire version and the committee digest, which the node ID follows.
 const HELLO_PREFIX_BYTES: usize = 36;
 const IDLE_DURATION: Duration = Duration::from_secs(3);
+/// Prime, so that the sample visits every position in a batch.
+const SAMPLE_STRIDE: u64 = 101;
 
 #[derive(Parser)]
 struct Arguments {
@@ -46,6 +52,12 @@ struct Arguments {
     /// Start the node as if this many shared the machine
     #[arg(long, default_value_t = 1)]
     local_node_count: usize,
+    /// Connect the subscriber through a Unix socket instead of TLS
+    #[arg(long)]
+    unix_socket: bool,
+    /// Leave the node and its subscriber this percentage of one core during the load. Needs root
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..100))]
+    core_percent: Option<u32>,
 }
 
 /// As the node sees them.
@@ -56,6 +68,8 @@ struct Counters {
     sent_frames: AtomicU64,
     sent_bytes: AtomicU64,
     delivered_messages: AtomicU64,
+    /// When the subscriber has read a sampled message, and its number in its sender's chain.
+    arrivals: Mutex<Vec<(Instant, u64)>>,
 }
 
 #[derive(Clone)]
@@ -153,6 +167,9 @@ struct Meter {
     process: Process,
     client: Client,
     counters: Arc<Counters>,
+    started_at: Instant,
+    /// Each sender's messages per second. `None` if they differ.
+    sender_rate: Option<f64>,
 }
 
 impl Meter {
@@ -176,27 +193,75 @@ impl Meter {
         let (end_totals, seconds) = (self.read_totals().await?, started_at.elapsed().as_secs_f64());
         print!("{phase}: peak memory {} MiB", self.process.status()?.vmhwm.unwrap_or(0) >> 10);
         for ((name, end), (_, start)) in end_totals.into_iter().zip(start_totals) {
-            print!(", {:.2} {name}", (end - start) / seconds);
+            print!(", {:.3} {name}", (end - start) / seconds);
+        }
+        let arrivals = std::mem::take(&mut *self.counters.arrivals.lock());
+        if let Some(rate) = self.sender_rate.filter(|_| !arrivals.is_empty()) {
+            let mut latencies_ms = Vec::from_iter(arrivals.iter().map(|&(time, sequence)| {
+                (1e3 * ((time - self.started_at).as_secs_f64() - sequence as f64 / rate)) as u64
+            }));
+            latencies_ms.sort_unstable();
+            let [p50, p99] = [50, 99].map(|it| latencies_ms[latencies_ms.len() * it / 100]);
+            print!(", p50 {p50} ms, p99 {p99} ms");
         }
         println!();
         Ok(())
     }
 }
 
-async fn read_messages(client: Client, counters: Arc<Counters>) -> Result<()> {
+/// On a thread of its own, which can share the node's core.
+#[tokio::main(flavor = "current_thread")]
+async fn read_messages(
+    profile_path: PathBuf,
+    cores: Option<CpuSet>,
+    counters: Arc<Counters>,
+) -> Result<()> {
+    cores.map_or(Ok(()), |cores| sched_setaffinity(None, &cores))?;
+    let client = Client::connect(&profile_path).await?;
     let consumer = client.open_consumer("default".parse()?, Duration::MAX).await?;
     let options = SubscribeOptions { timeout: Duration::MAX, ..SubscribeOptions::default() };
     let mut subscription = client.subscribe(options)?;
     loop {
-        let message_count = subscription.read_batch().await?.len();
-        counters.delivered_messages.fetch_add(message_count as u64, Relaxed);
+        let messages = subscription.read_batch().await?;
+        let sequences = messages.iter().map(|message| message.id().sequence.0);
+        let sampled = sequences.filter(|sequence| sequence.is_multiple_of(SAMPLE_STRIDE));
+        counters.arrivals.lock().extend(sampled.map(|sequence| (Instant::now(), sequence)));
+        counters.delivered_messages.fetch_add(messages.len() as u64, Relaxed);
         consumer.commit(subscription.cursor())?;
     }
 }
 
+/// Moves `node` to one of this process's cores, and this process off it. Returns that core.
+fn isolate_node(node: &Process) -> Result<CpuSet> {
+    let (mut own_cores, mut node_cores) = (sched_getaffinity(None)?, CpuSet::new());
+    let core = (0..CpuSet::MAX_CPU).rfind(|&core| own_cores.is_set(core)).context("no core")?;
+    own_cores.unset(core);
+    node_cores.set(core);
+    for (process, cores) in [(&Process::myself()?, &own_cores), (node, &node_cores)] {
+        for task in process.tasks()? {
+            sched_setaffinity(Pid::from_raw(task?.tid), cores)?;
+        }
+    }
+    Ok(node_cores)
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn starve_node(cores: CpuSet, core_percent: u32, duration: Duration) -> Result<()> {
+    sched_setaffinity(None, &cores)?;
+    starve_cores(100 - core_percent, std::time::Instant::now() + duration).await
+}
+
+/// Returns the task's result, which does not keep the process from ending.
+async fn run_on_thread(task: impl FnOnce() -> Result<()> + Send + 'static) -> Result<()> {
+    let (sender, result) = tokio::sync::oneshot::channel();
+    std::thread::spawn(move || sender.send(task()));
+    result.await?
+}
+
 #[tokio::main(worker_threads = 3)]
 async fn main() -> Result<()> {
-    let Arguments { node_binary, load, disk_budget, local_node_count } = Arguments::parse();
+    let Arguments { node_binary, load, disk_budget, local_node_count, unix_socket, core_percent } =
+        Arguments::parse();
     let regions: Regions = toml::from_str(include_str!("../../../data/regions.toml"))?;
     let (directory, node_count) = (tempfile::tempdir()?, usize::from(load.nodes));
     let ports = reserve_ports(node_count * PORTS_PER_NODE)?;
@@ -221,6 +286,15 @@ async fn main() -> Result<()> {
         peers.push(peer);
     }
     let (config_path, started_at) = (layout.node_config_path(OWN_NODE), Instant::now());
+    let profile_path = layout.node_profile_path(OWN_NODE);
+    if unix_socket {
+        let socket_path = directory.path().join("socket");
+        let text = std::fs::read_to_string(&config_path)?;
+        std::fs::write(&config_path, format!("grpc_socket = {socket_path:?}\n{text}"))?;
+        let mut profile: Profile = load_toml(&profile_path)?;
+        profile.endpoints[0].set_socket_path(&socket_path);
+        profile.save(&profile_path)?;
+    }
     let log_path = directory.path().join("node.log");
     let node = NodeProcess::spawn(
         &mut tokio::process::Command::new(&node_binary),
@@ -235,17 +309,24 @@ async fn main() -> Result<()> {
         sleep(Duration::from_millis(50)).await;
     }
     let process = Process::new(node.pid().context("the node has exited")?.cast_signed())?;
-    let client = Client::connect(&layout.node_profile_path(OWN_NODE)).await?;
-    tasks.spawn(read_messages(client.clone(), counters.clone()));
-    let meter = Meter { process, client, counters };
+    let client = Client::connect(&profile_path).await?;
+    let node_cores = core_percent.map(|_| isolate_node(&process)).transpose()?;
+    let subscriber_counters = counters.clone();
+    tasks
+        .spawn(run_on_thread(move || read_messages(profile_path, node_cores, subscriber_counters)));
+    let sender_rate = (!load.skewed).then_some(load.rate as f64 / node_count as f64);
+    let meter = Meter { process, client, counters, started_at: Instant::now(), sender_rate };
     let cpu_seconds = meter.read_totals().await?[0].1;
     println!("connected after {:.1?} and {cpu_seconds} s of CPU", started_at.elapsed());
 
-    let (step_count, started_at) = (steps.len(), Instant::now());
+    let (step_count, started_at) = (steps.len(), meter.started_at);
     let mut steps = (0..).zip(steps);
     for (phase, count) in
-        [("warm-up", step_count / 4), ("load", step_count * 2 / 3), ("end", step_count)]
+        [("warm-up", step_count / 2), ("load", step_count * 2 / 5), ("end", step_count)]
     {
+        if let ("load", Some(cores), Some(percent)) = (phase, node_cores, core_percent) {
+            tasks.spawn(run_on_thread(move || starve_node(cores, percent, STEP * count as u32)));
+        }
         let send_steps = async {
             for (index, bundles) in steps.by_ref().take(count) {
                 sleep_until(started_at + STEP * index).await;
@@ -260,5 +341,5 @@ async fn main() -> Result<()> {
         meter.print_rates(phase, send_steps).await?;
     }
     meter.print_rates("idle", sleep(IDLE_DURATION)).await?;
-    tasks.try_join_next().transpose()?.unwrap_or(Ok(()))
+    std::iter::from_fn(|| tasks.try_join_next()).try_for_each(|result| result?)
 }

@@ -14,6 +14,7 @@ mod report;
 mod scenario;
 mod wan;
 
+pub use cluster::starvation::starve_cores;
 pub use comparison::CompareCommand;
 pub use deployment::{Deployment, PrepareOptions};
 pub use host::{HostOptions, MergeOptions, RunOptions, merge_records, run_host, run_scenario};

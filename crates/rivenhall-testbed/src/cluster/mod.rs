@@ -4,7 +4,7 @@ mod launch;
 mod monitor;
 mod node;
 mod stage_log;
-mod starvation;
+pub(crate) mod starvation;
 mod usage;
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};

@@ -39,8 +39,8 @@ pub(super) async fn run_faults(faults: &[Fault], own_nodes: &[usize], clock: Clo
     try_join_all(faults.iter().map(apply_fault)).await.map(drop)
 }
 
-/// Covers the cores that this process may use. Cancelling it ends the threads.
-async fn starve_cores(percent: u32, deadline: Instant) -> Result<()> {
+/// Covers the cores that this thread may use. Cancelling it ends the threads.
+pub async fn starve_cores(percent: u32, deadline: Instant) -> Result<()> {
     let (cores, mut results) = (sched_getaffinity(None)?, Vec::new());
     for core in (0..CpuSet::MAX_CPU).filter(|&core| cores.is_set(core)) {
         let (sender, result) = oneshot::channel();
