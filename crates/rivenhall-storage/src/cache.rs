@@ -43,11 +43,6 @@ impl<V, K: Copy + Ord> Cache<V, K> {
         Some(value)
     }
 
-    /// Like [`Self::get`], but does not count as a use.
-    pub(crate) fn peek(&self, key: K) -> Option<Arc<V>> {
-        self.state.lock().entries.get(&key).map(|entry| entry.value.clone())
-    }
-
     pub(crate) fn remove(&self, key: K) {
         self.state.lock().remove(key);
     }
@@ -100,7 +95,6 @@ mod tests {
             cache.insert(LogIndex(key), Arc::new(10));
         }
         assert!(cache.get(LogIndex(1)).is_some());
-        assert!(cache.peek(LogIndex(2)).is_some());
         cache.insert(LogIndex(4), Arc::new(10));
         assert_eq!(list_keys(&cache), [1, 3, 4]);
         cache.insert(LogIndex(5), Arc::new(31));

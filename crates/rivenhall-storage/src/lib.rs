@@ -26,6 +26,7 @@ mod manifest;
 mod mirror;
 mod pending_sync;
 mod reader;
+mod recent_batches;
 mod recovery;
 mod scan;
 mod segment;

@@ -20,6 +20,7 @@ use crate::index::SegmentIndex;
 use crate::loss::{commit_loss, remove_files, verify_own_batches};
 use crate::maintenance::{Spare, derive_segment_bytes};
 use crate::reader::StoreReader;
+use crate::recent_batches::RecentBatches;
 use crate::recovery::Recovery;
 use crate::segment::Segment;
 use crate::shards::ShardFiles;
@@ -144,9 +145,8 @@ pub fn open_store(
         spares: Mutex::default(),
         write_failure: Mutex::default(),
         catalog: RwLock::new(catalog),
-        recent_batches: Cache::new(
+        recent_batches: RecentBatches::new(
             options.batch_cache_bytes - loaded_batches_bytes - replayed_batches_bytes,
-            estimate_batch_bytes,
         ),
         loaded_batches: Cache::new(loaded_batches_bytes, estimate_batch_bytes),
         replayed_batches: Cache::new(replayed_batches_bytes, estimate_raw_batch_bytes),
@@ -191,9 +191,7 @@ pub(crate) struct Store {
     /// Never held during I/O.
     pub(crate) catalog: RwLock<Catalog>,
     pub(crate) shards: ShardFiles,
-    /// Filled by commits, and evicted in that order. If reads counted as uses, a lagging subscriber
-    /// would keep the batches that it has read and evict those that it needs next.
-    pub(crate) recent_batches: Cache<VerifiedBatch>,
+    pub(crate) recent_batches: RecentBatches,
     /// Filled by reads. It is separate so that a replay cannot evict what live readers need.
     pub(crate) loaded_batches: Cache<VerifiedBatch>,
     /// Filled by subscriptions, which may take a batch in several parts.
@@ -248,7 +246,7 @@ impl Store {
     }
 }
 
-fn estimate_batch_bytes(batch: &VerifiedBatch) -> usize {
+pub(crate) fn estimate_batch_bytes(batch: &VerifiedBatch) -> usize {
     estimate_raw_batch_bytes(batch.as_batch()) + size_of_val(batch.fingerprints())
 }
 

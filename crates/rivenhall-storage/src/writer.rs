@@ -321,11 +321,12 @@ impl Store {
     /// Makes the records of a commit that has ended readable.
     fn publish_entries(&self, entries: Vec<Entry>) {
         // Before the catalog, so that a reader that sees a delivery finds its batch cached.
-        for Entry { index, record, .. } in &entries {
-            if let Record::Batch(batch) = record {
-                self.recent_batches.insert(*index, batch.clone());
-            }
-        }
+        self.recent_batches.append_batches(entries.iter().filter_map(
+            |entry| match &entry.record {
+                Record::Batch(batch) => Some((entry.index, batch.clone())),
+                _ => None,
+            },
+        ));
         if let Some(archive) = self.archive.get() {
             let mut provisional = archive.provisional.lock();
             entries.iter().for_each(|entry| provisional.apply_record(&entry.record));

@@ -129,7 +129,7 @@ impl StoreReader {
 
     /// Returns the batch at `index` if it is in memory.
     pub fn get_cached_batch(&self, index: LogIndex) -> Option<Arc<VerifiedBatch>> {
-        self.store.recent_batches.peek(index).or_else(|| self.store.loaded_batches.get(index))
+        self.store.recent_batches.get_batch(index).or_else(|| self.store.loaded_batches.get(index))
     }
 
     pub(crate) fn load_batch(&self, index: LogIndex) -> Result<Arc<VerifiedBatch>> {
