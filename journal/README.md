@@ -69,6 +69,7 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [allocator](allocator.md) | mimalloc with huge pages |
 | [client-scheduling](client-scheduling.md) | Priority paid in bytes, and one scan for many filters |
 | [wake-ups](wake-ups.md) | Two workers, which sleep between polls under load; where the node's CPU time goes |
+| [node-threads](node-threads.md) | Two workers and the allocator's stacks stay; why the cost per message has not fallen |
 | [client-data-path](client-data-path.md) | Cached reads in the calling task, and replay without hashing |
 | [reference-load](reference-load.md) | Runs on 64 machines, and why the p99 at 50,000/s misses its goal |
 | [client-permissions](client-permissions.md) | A list of serial numbers, and hashes that count as payloads |

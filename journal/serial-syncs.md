@@ -25,39 +25,55 @@ an action that is right in both cases. All options but the last were rejected by
 | A copy of the own batch alone | The batch depends on the deliveries before it, which are lost with it. |
 | **A copy of every unsynced record, in another file** | Chosen. Keeping the records is right in both cases. |
 
-A copy doubles the bytes, so it is made only up to 256 KiB. A larger commit still syncs the mark second. I found no design without
+A copy costs its bytes again, so it is made only up to 256 KiB. A larger commit still syncs the mark second. I found no design without
 that limit that keeps both promises: a power loss alone causes no recovery, and damage to one file causes no fork.
+
+## Syncs of one file do not overlap
+
+My first design started a second `fdatasync` of the segment beside the running one, each on a file description of its own. With a sleep
+before each sync it reached 102 to 121 ms. A sleep overlaps perfectly, though, and a disk does not. `experiments/slow_device.c` is a block
+device whose writes take 20 ms, any number at once. On ext4 there (Linux 7.3), 9 KB were written and synced every 4 ms, in one run each:
+
+| Writes to one preallocated file | Median, ms |
+|---|---|
+| One at a time | 24 |
+| Overlapping, to a file that was filled in writes of 2 MiB, as a spare is | 57 and 194 |
+| ... filled in writes of 4 KiB | 38 |
+| ... and each commit starting on a page of its own | 22 |
+| Overlapping, aligned, with `O_DIRECT` | 22 |
+| One at a time, to a growing file; overlapping | 67; 119 |
+
+My explanation, which I did not trace: commits share a page, or a larger folio, and a sync waits for that folio's writeback, which later syncs
+keep restarting. Aligned commits would change the format, and would still pay three writes for a growing segment.
+
+So each file now has one sync at a time. A commit that starts during the segment's sync is copied to a small file of its own, which is
+overwritten in place, and ends when that is synced. The segment follows in the background. That also avoids a trap: Linux reports a failed
+writeback once per open file description (`file_check_and_advance_wb_err` in `mm/filemap.c`), so of two syncs the earlier could miss its error.
 
 ## Safety argument
 
-A commit *ends* when its records become readable and the outputs behind them leave. Commits end in log order.
+A commit *ends* when its records become readable and the outputs behind them leave. Commits end in log order. A record has up to three
+instances: in the segment, and in two *series* of copies that share no file. A copy starts at the first record that is neither synced in
+the segment nor in an earlier copy of its series, and states the segment's synced index. A series advances in order. Each of the three
+therefore has an index, up to which it is complete.
 
-**An ended commit is durable.** It ends only after a successful `fdatasync` that started after its write. Linux records a failed
-writeback in the file's `errseq_t`, marks the pages clean, and reports the error once per open file description
-(`file_check_and_advance_wb_err` in `mm/filemap.c`, and `Documentation/core-api/errseq.rst`; since 4.13). That gives two traps.
+**An ended commit is durable.** It is at or below the highest index. A start writes the copies above the highest proof back, before it
+reads the segment. The first failed sync of any file stops the writer. If that was the segment's, the start rewrites the lost pages too.
 
-1. Two syncs on one description: the later one writes both commits' pages and takes the error, and the earlier one succeeds. So running syncs
-   never share a description.
-2. A description that is opened after another has reported the error does not see it. So each is opened before its commit's write, and a
-   success counts only for that commit. An earlier commit needs its own.
+**A proof is true.** A header, the mark and a copy state only what a finished sync of the segment has covered. A segment is sealed only once
+it is synced. So after a power loss every unreadable record is above all proofs and all ended commits, and the log is truncated there.
 
-The first error stops the writer, whichever commit it belongs to. The in-memory file system models this reporting.
-
-**A proof is true.** A header, the mark and a copy state only the end of the commits whose own syncs have all succeeded. A segment is
-sealed only while no commit runs. So after a power loss every unreadable record is above all proofs, and the log is truncated there, even
-if later commits are intact. None of those has ended.
-
-**Damage to one file removes no own batch unnoticed.** When a commit with an own batch ends, each record up to it is at or below a durable
-proof in another file, or has a durable copy. The copy starts at the first record that is neither synced nor covered by an earlier commit,
-and states the synced index. A file is overwritten only once a later ended commit's proof covers its copy. A start writes the copies above the highest
-proof back before it reads the segment. Damage below a proof starts a recovery, as before. Damage to a copy leaves the segment.
+**Damage to one file removes no own batch unnoticed.** Its commit ends only at or below the median index, or a durable mark. If a copy is damaged,
+the segment or the other series has its records. If the segment is damaged below a proof, the node recovers, and above it a series has the
+records. A file is overwritten only once a durable proof covers its copy.
 
 **No old copy returns.** A copy beyond a torn record has valid tags for its offsets. A start therefore removes all copies durably, after it
 has synced the segment and the mark, and before the first commit.
 
 **A backup** with `--restored` drops what no proof covers, also if it came from a copy ([why](bug-backup_holds_unsynced_vote.md)).
 
-The earlier limit stays: for votes, a power loss together with damage to the commits of the last sync time can pass for an interrupted write.
+The earlier limit stays, for a longer time: a power loss together with damage to votes that no proof covers yet can pass for an interrupted
+write. That is now the commits of up to two syncs of the segment, instead of the last one.
 
 ## Tests
 
@@ -70,17 +86,21 @@ Two of the first 300 seeds then failed, both in the checker: it compared an old 
 ## Measurements
 
 `scenarios/slow-sync.toml` without its fault, and with a preloaded library that sleeps 20 ms before each sync, as for the 288 ms above.
-Completion p50 in ms, in three alternating runs on 4 cores of a machine with a load average of 41 to 54:
+Completion p50 in ms, in three alternating runs on 8 cores of an idle machine:
 
 | Build | 100/s | 1,000/s | 10,000/s |
 |---|---|---|---|
-| 5fc7d67 | 250, 258, 227 | 288, 290, 279 | 370, 287, 316 |
-| Overlap and copies | 100, 94, 96 | 121, 102, 108 | 253, 168, 199 |
+| 5fc7d67 | 237, 228, 235 | 280, 306, 277 | 317, 294, 291 |
+| Copies | 92, 92, 93 | **95, 96, 96** | 234, 247, 243 |
 
-The price is more commits: at 1,000/s a node takes 0.3 to 0.4 cores instead of 0.12, about as much as on a fast disk.
+At 10,000/s the unsynced records soon exceed a copy, and then stay above it. The first design had 168 to 253 ms there.
 
-My first limits were 16 files of 128 KiB. Commits end in order, so one that needs the mark delays every later one by a sync. Files then stay in use
-twice as long, and more commits need the mark. There are now enough files for the most commits that can run.
+On the slow block device, all four nodes share one ext4 journal, and a sync that grows a file takes several writes. 1,000/s for 10 s:
+
+DEVICE
+
+The price is up to three times the bytes and syncs while commits overlap. With the first design, a node took 0.3 to 0.4 cores at 1,000/s
+instead of 0.12, mostly for acking as often as on a fast disk.
 
 With the new disk model in the simulator's runs without faults, two tests failed through their other random draws: a flood caused a
 queue of 19% instead of 25%, and in one of 12 seeds two distant followers still had 85 batches to fetch after 28 s. Those runs keep the old model.

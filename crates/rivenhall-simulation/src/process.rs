@@ -227,7 +227,8 @@ fn write_records(world: &mut World, id: ProcessId) {
     if records.iter().any(|(_, record)| is_rare(record)) {
         faults::schedule_targeted_fault(world, id.machine);
     }
-    world.machines[id.machine].log.start_commit(&records);
+    let synced_index = world.get_process(id).writer.get_synced_index();
+    world.machines[id.machine].log.start_commit(&records, synced_index);
     let is_atomic = world.config.has_atomic_commits();
     let writer = &mut world.get_process(id).writer;
     let result = if is_atomic { writer.commit(records) } else { writer.start_commit(records) };

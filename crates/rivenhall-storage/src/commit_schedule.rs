@@ -13,8 +13,8 @@ use rivenhall_protocol::LogIndex;
 const MIN_OVERLAP_DELAY: Duration = Duration::from_millis(2);
 /// On a slower disk, commits start this many times per sync.
 const COMMITS_PER_SYNC: u32 = 12;
-/// Each takes up to two threads and two file descriptors.
-pub(crate) const MAX_RUNNING_COUNT: usize = 16;
+/// Each takes up to two threads.
+const MAX_RUNNING_COUNT: usize = 16;
 
 /// Times are durations since any fixed instant.
 #[derive(Default)]

@@ -93,7 +93,7 @@ impl fmt::Display for FileName {
             Self::Base => formatter.write_str("base"),
             Self::BaseCopy => formatter.write_str("base.copy"),
             Self::SyncMark => formatter.write_str("sync-mark"),
-            Self::Tail(number) => write!(formatter, "{number:02}.tail"),
+            Self::Tail(number) => write!(formatter, "{number:03}.tail"),
             Self::StableAges => formatter.write_str("stable-ages"),
             Self::Cursors => formatter.write_str("cursors"),
             Self::CursorsCopy => formatter.write_str("cursors.copy"),

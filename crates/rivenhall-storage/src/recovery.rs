@@ -269,7 +269,7 @@ fn restore_tail_copies(directory: &Directory, salt: Salt) -> Result<()> {
         if range.last_index > proven_index
             && !is_sealed(&files, range.segment_index)
             && let Some(file) = directory.open_file(FileName::Segment(range.segment_index))?
-            // Otherwise a record before it is lost, or no commit in it has ended.
+            // Otherwise a record before it is lost.
             && range.offset <= file.get_size_bytes()?
         {
             file.write_at([&content[..]], range.offset)?;

@@ -4,6 +4,8 @@
 //! or a truncated segment would pass for an interrupted write (see
 //! `journal/bug-last_commit_forks_chain.md`).
 
+use std::sync::Arc;
+
 use bytes::Buf;
 use rivenhall_protocol::{LogIndex, NodeId, Record};
 
@@ -16,8 +18,7 @@ const MAGIC: &[u8; 8] = b"RVNHSYNC";
 
 pub(crate) struct SyncMark {
     salt: Salt,
-    /// `None` if the next write has to create the file.
-    file: Option<NamedFile>,
+    file: Option<Arc<NamedFile>>,
     synced_index: LogIndex,
 }
 
@@ -33,7 +34,7 @@ impl SyncMark {
     /// the next commit does that.
     pub(crate) fn open(directory: &Directory, salt: Salt, synced_index: LogIndex) -> Result<Self> {
         let is_intact = Self::read_index(directory, &salt)?.is_some();
-        let file = directory.open_file(FileName::SyncMark)?.filter(|_| is_intact);
+        let file = directory.open_file(FileName::SyncMark)?.filter(|_| is_intact).map(Arc::new);
         let mut mark = Self { salt, file, synced_index };
         if ignore_disk_full(mark.write_index(directory, synced_index))?.is_some()
             && let Some(file) = mark.file.as_ref().filter(|_| is_intact)
@@ -45,6 +46,10 @@ impl SyncMark {
 
     pub(crate) fn get_index(&self) -> LogIndex {
         self.synced_index
+    }
+
+    pub(crate) fn has_reached(&self, synced_index: LogIndex) -> bool {
+        self.file.is_some() && self.synced_index >= synced_index
     }
 
     /// The content is within one sector, so a power loss leaves the old or the new index.
@@ -59,28 +64,21 @@ impl SyncMark {
             Some(file) => file.write_at([&content[..]], 0)?,
             None => {
                 directory.replace_file(FileName::SyncMark, &[&content])?;
-                self.file = directory.open_file(FileName::SyncMark)?;
+                self.file = directory.open_file(FileName::SyncMark)?.map(Arc::new);
             }
         }
         self.synced_index = synced_index;
         Ok(())
     }
 
-    /// Like [`Self::write_index`], and returns a file description of its own for a sync. Returns
-    /// `None` if the file was missing, because its replacement is durable already.
-    pub(crate) fn write_for_sync(
-        &mut self,
-        directory: &Directory,
-        synced_index: LogIndex,
-    ) -> Result<Option<NamedFile>> {
-        let file = directory.open_file(FileName::SyncMark)?.filter(|_| self.file.is_some());
-        self.file.take_if(|_| file.is_none());
-        self.write_index(directory, synced_index).map(|()| file)
+    /// `None` if the next write has to create the file.
+    pub(crate) fn get_file(&self) -> Option<Arc<NamedFile>> {
+        self.file.clone()
     }
 }
 
 /// Whether `node` could sign two headers at one height if it lost `record` unnoticed. Its commit
-/// then waits for a durable mark or tail copy. Otherwise the mark is left to the kernel's writeback.
+/// then waits for a second instance or a durable mark, which is otherwise left to writeback.
 pub(crate) fn needs_proof(record: &Record, node: NodeId) -> bool {
     match record {
         Record::Batch(batch) => batch.header().sender == node,

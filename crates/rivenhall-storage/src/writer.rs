@@ -1,7 +1,7 @@
 //! The store's one writer: overlapping commits, and the switch to the next segment.
 //!
-//! A commit is written at once, and the driver runs its syncs. Commits end in log order, each once
-//! its own syncs and those of all earlier commits have succeeded (`journal/serial-syncs.md`).
+//! A commit is written at once, and the driver runs its syncs. Commits end in log order, once they
+//! are durable in the segment or in a tail copy (`journal/serial-syncs.md`).
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,10 +12,10 @@ use rivenhall_protocol::{Encoded, LogIndex, Record};
 use crate::directory::{FileName, NamedFile};
 use crate::error::{Result, StorageError};
 use crate::pending_sync::{FinishedSync, PendingSync, SyncTarget};
-use crate::segment::{EncodedHeader, Position, Segment, get_record_bytes, list_parts};
+use crate::segment::{Position, Segment, get_record_bytes};
 use crate::store::Store;
 use crate::sync_mark::{SyncMark, needs_proof};
-use crate::tail_copies::{TailCopies, TailRange};
+use crate::tail_copies::{Series, TailCopies, WrittenCommit};
 
 /// After any error but a full disk, every call fails with [`StorageError::WriterFailed`] (S1): a
 /// repeated sync can report success for data that the kernel has discarded.
@@ -25,13 +25,21 @@ use crate::tail_copies::{TailCopies, TailRange};
 pub struct StoreWriter {
     store: Arc<Store>,
     segment: Segment,
-    /// File descriptions of `segment`. One that is not shared is free for a sync.
-    sync_files: Vec<Arc<NamedFile>>,
+    /// Another handle of `segment`, opened before the first write to it.
+    sync_file: Option<Arc<NamedFile>>,
     tail_copies: TailCopies,
-    /// They wait for space, or for the running commits before their segment is sealed.
+    /// They wait for space, or for the segment's last sync before it is sealed.
     unwritten: Vec<Entry>,
     /// In log order, and all in `segment`.
     running: VecDeque<Commit>,
+    /// `None` while every written record is synced and readable.
+    written_end: Option<Position>,
+    /// The last record that a sync of the segment has covered.
+    synced_index: LogIndex,
+    /// The index that the mark states durably.
+    marked_index: LogIndex,
+    is_segment_syncing: bool,
+    is_mark_syncing: bool,
     due_syncs: VecDeque<PendingSync>,
     has_failed: bool,
 }
@@ -56,48 +64,27 @@ struct Entry {
 }
 
 struct Commit {
-    /// Never empty.
-    entries: Vec<Entry>,
-    headers: Vec<EncodedHeader>,
-    start_offset: u64,
-    end: Position,
-    is_synced: bool,
-    proof: Proof,
-}
-
-/// S1: what keeps damage to a commit from passing for an interrupted write after a power loss.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Proof {
-    Unneeded,
-    /// The mark, which needs the segment's sync first.
-    Waiting,
-    Syncing,
-    /// A file states durably that the log is synced up to this index.
-    Durable(LogIndex),
-}
-
-impl Commit {
-    fn get_last_index(&self) -> LogIndex {
-        LogIndex(self.end.index.0 - 1)
-    }
-
-    fn list_parts(&self) -> impl Iterator<Item = &[u8]> + Clone {
-        self.headers
-            .iter()
-            .zip(&self.entries)
-            .flat_map(|(it, entry)| list_parts(it, &entry.encoded))
-    }
+    /// Each with its size in the segment.
+    records: Vec<(LogIndex, Record, u64)>,
+    last_index: LogIndex,
+    needs_proof: bool,
 }
 
 impl StoreWriter {
     pub(crate) fn new(store: Arc<Store>, segment: Segment) -> Self {
+        let synced_index = store.catalog.read().progress.last_index;
         Self {
             tail_copies: TailCopies::new(store.identity.salt, store.options.disk_budget_bytes),
             store,
             segment,
-            sync_files: Vec::new(),
+            sync_file: None,
             unwritten: Vec::new(),
             running: VecDeque::new(),
+            written_end: None,
+            synced_index,
+            marked_index: LogIndex(0),
+            is_segment_syncing: false,
+            is_mark_syncing: false,
             due_syncs: VecDeque::new(),
             has_failed: false,
         }
@@ -135,15 +122,26 @@ impl StoreWriter {
 
     pub fn finish_sync(&mut self, sync: FinishedSync) -> Result<()> {
         self.advance_after(|writer| {
-            let commit =
-                writer.running.iter_mut().find(|it| it.get_last_index() == sync.last_index);
-            let commit = commit.expect("a commit runs until its syncs have finished");
-            match sync.result? {
-                SyncTarget::Segment => commit.is_synced = true,
-                SyncTarget::Proof(proven_index) => commit.proof = Proof::Durable(proven_index),
+            match sync.0? {
+                SyncTarget::Segment(index) => {
+                    (writer.synced_index, writer.is_segment_syncing) = (index, false);
+                    writer.tail_copies.handle_segment_sync(index);
+                }
+                SyncTarget::Mark(index) => {
+                    (writer.marked_index, writer.is_mark_syncing) = (index, false);
+                    writer.tail_copies.handle_proof(index);
+                }
+                SyncTarget::Copy(series, number) => {
+                    writer.tail_copies.handle_copy_sync(series, number);
+                }
             }
             Ok(())
         })
+    }
+
+    /// The last record that is durable in the segment itself.
+    pub fn get_synced_index(&self) -> LogIndex {
+        self.synced_index
     }
 
     /// This may be in the middle of the records of one call.
@@ -161,49 +159,53 @@ impl StoreWriter {
         let result = update(self)
             .and_then(|()| self.end_commits(&mut log_end.mark))
             .and_then(|()| self.write_unwritten(&mut log_end));
-        log_end.is_committing = !self.running.is_empty();
+        self.start_segment_sync();
+        log_end.is_committing = self.written_end.is_some();
         let is_blocked = result.as_ref().is_err_and(StorageError::is_disk_full);
         store.is_log_blocked.store(is_blocked, Ordering::Relaxed);
         result.inspect_err(|error| self.has_failed = !error.is_disk_full())
     }
 
-    /// A later sync's success says nothing about an earlier commit, whose error it may have missed.
-    fn count_synced(&self) -> usize {
-        self.running.iter().take_while(|commit| commit.is_synced).count()
-    }
-
-    fn get_synced_index(&self) -> LogIndex {
-        let last_synced = self.running.range(..self.count_synced()).next_back();
-        last_synced.map_or_else(|| self.get_durable_index(), Commit::get_last_index)
+    fn start_segment_sync(&mut self) {
+        if let Some((end, file)) = self.written_end.zip(self.sync_file.clone())
+            && end.index.0 - 1 > self.synced_index.0
+            && !std::mem::replace(&mut self.is_segment_syncing, true)
+        {
+            let target = SyncTarget::Segment(LogIndex(end.index.0 - 1));
+            // First, because the thread that has written the commit then runs it.
+            self.due_syncs.push_front(PendingSync { target, file, store: None });
+        }
     }
 
     fn end_commits(&mut self, mark: &mut SyncMark) -> Result<()> {
-        let (synced_count, synced_index) = (self.count_synced(), self.get_synced_index());
-        let directory = &self.store.directory;
-        for commit in self.running.range_mut(..synced_count) {
-            if commit.proof == Proof::Waiting {
-                let sync = mark.write_for_sync(directory, synced_index)?.map(|file| PendingSync {
-                    last_index: commit.get_last_index(),
-                    target: SyncTarget::Proof(synced_index),
-                    file: Arc::new(file),
-                    store: None,
-                });
-                commit.proof =
-                    if sync.is_some() { Proof::Syncing } else { Proof::Durable(synced_index) };
-                self.due_syncs.extend(sync);
-            }
+        if !mark.has_reached(self.synced_index) {
+            mark.write_index(&self.store.directory, self.synced_index)?;
         }
-        if mark.get_index() < synced_index {
-            mark.write_index(directory, synced_index)?;
-        }
-        let has_ended = |it: &mut Commit| {
-            it.is_synced && matches!(it.proof, Proof::Unneeded | Proof::Durable(_))
+        let [first_index, second_index] = self.tail_copies.get_durable_indexes();
+        let mut indexes = [self.synced_index, first_index, second_index];
+        indexes.sort_unstable();
+        // S1: up to the median, each record is in two files, or proven synced by another file.
+        let (proven_index, durable_index) = (indexes[1].max(self.marked_index), indexes[2]);
+        let has_ended = |commit: &mut Commit| {
+            commit.last_index <= if commit.needs_proof { proven_index } else { durable_index }
         };
         while let Some(commit) = self.running.pop_front_if(has_ended) {
-            if let Proof::Durable(proven_index) = commit.proof {
-                self.tail_copies.handle_proof(proven_index);
-            }
-            self.store.publish_entries(commit.entries);
+            self.store.publish_records(commit.records);
+        }
+        let next_index = LogIndex(self.synced_index.0 + 1);
+        self.written_end.take_if(|end| end.index == next_index && self.running.is_empty());
+
+        let copied_index = self.tail_copies.get_written_index();
+        let awaits_mark = |it: &Commit| {
+            it.needs_proof && copied_index < it.last_index && it.last_index <= self.synced_index
+        };
+        if self.marked_index < self.synced_index
+            && (self.running.iter().any(awaits_mark) || self.tail_copies.needs_proof())
+            && let Some(file) = mark.get_file()
+            && !std::mem::replace(&mut self.is_mark_syncing, true)
+        {
+            let target = SyncTarget::Mark(self.synced_index);
+            self.due_syncs.push_back(PendingSync { target, file, store: None });
         }
         Ok(())
     }
@@ -212,7 +214,7 @@ impl StoreWriter {
         while !self.unwritten.is_empty() {
             if log_end.is_seal_requested || self.is_seal_due() {
                 // A later segment proves that this one is synced.
-                if !self.running.is_empty() {
+                if self.written_end.is_some() {
                     break;
                 }
                 self.store.seal_active_segment(log_end)?;
@@ -222,7 +224,7 @@ impl StoreWriter {
                 // A start removes an unreadable spare, so no record may be under that name.
                 self.store.directory.sync_entries()?;
                 self.segment = self.store.open_segment(first_index)?;
-                self.sync_files.clear();
+                self.sync_file = None;
             }
             self.write_commit(self.count_fitting())?;
         }
@@ -253,90 +255,66 @@ impl StoreWriter {
 
     /// Writes the first `record_count` unwritten records.
     fn write_commit(&mut self, record_count: usize) -> Result<()> {
-        let (file, start) = (self.take_sync_file()?, self.get_end());
-        let records = self.unwritten[..record_count].iter().map(|entry| &entry.encoded);
-        let headers =
-            self.segment.write_records(start, self.get_synced_index(), records.clone())?;
-        let end = Position {
-            index: LogIndex(start.index.0 + record_count as u64),
-            offset: start.offset + records.map(get_record_bytes).sum::<u64>(),
+        if self.sync_file.is_none() {
+            self.sync_file = Some(self.store.open_segment(self.segment.first_index)?.file.into());
+        }
+        let (start, node) = (self.get_end(), self.store.identity.node());
+        let encoded = self.unwritten[..record_count].iter().map(|entry| &entry.encoded);
+        let headers = self.segment.write_records(start, self.synced_index, encoded)?;
+        let split_entry = |(Entry { index, record, encoded }, header)| {
+            ((index, record, get_record_bytes(&encoded)), (header, encoded))
         };
-        let remainder = self.unwritten.split_off(record_count);
-        let entries = std::mem::replace(&mut self.unwritten, remainder);
-        let node = self.store.identity.node();
-        let is_proof_needed = entries.iter().any(|entry| needs_proof(&entry.record, node));
-        let proof = if is_proof_needed { Proof::Waiting } else { Proof::Unneeded };
-        let commit =
-            Commit { entries, headers, start_offset: start.offset, end, is_synced: false, proof };
-        let (last_index, target) = (commit.get_last_index(), SyncTarget::Segment);
-        self.due_syncs.push_back(PendingSync { last_index, target, file, store: None });
-        self.running.push_back(commit);
-        if is_proof_needed { self.copy_tail() } else { Ok(()) }
+        let (records, written): (Vec<_>, _) =
+            self.unwritten.drain(..record_count).zip(headers).map(split_entry).unzip();
+        let last_index = records[record_count - 1].0;
+        let offset = start.offset + records.iter().map(|&(.., size)| size).sum::<u64>();
+        self.written_end = Some(Position { index: LogIndex(last_index.0 + 1), offset });
+        let needs_proof = records.iter().any(|(_, record, _)| needs_proof(record, node));
+        self.running.push_back(Commit { records, last_index, needs_proof });
+        let commit = WrittenCommit { last_index, offset: start.offset, records: written };
+        self.tail_copies.handle_write(commit);
+
+        // The segment counts as one instance only if its sync can start now.
+        let copy_count = usize::from(self.is_segment_syncing) + usize::from(needs_proof);
+        [Series::First, Series::Second][..copy_count].iter().try_for_each(|&it| self.copy_tail(it))
     }
 
-    /// Copies the newest commit if it can. The copy starts at the first record that is neither
-    /// synced nor covered by the proof of an earlier commit, which ends first.
-    fn copy_tail(&mut self) -> Result<()> {
-        let newest = self.running.len() - 1;
-        let has_proof = |commit: &Commit| commit.proof != Proof::Unneeded;
-        let covered_count =
-            self.running.range(..newest).rposition(has_proof).map_or(0, |it| it + 1);
-        let first = covered_count.max(self.count_synced());
-        let range = TailRange {
-            synced_index: self.get_synced_index(),
-            last_index: self.running[newest].get_last_index(),
-            segment_index: self.segment.first_index,
-            offset: self.running[first].start_offset,
-        };
-        let parts = self.running.range(first..).flat_map(Commit::list_parts);
-        if let Some(copy) = self.tail_copies.write_copy(&self.store.directory, range, parts)? {
-            self.running[newest].proof = Proof::Syncing;
-            self.due_syncs.push_back(PendingSync {
-                last_index: range.last_index,
-                target: SyncTarget::Proof(range.synced_index),
-                file: Arc::new(copy.file),
-                store: copy.is_new.then(|| self.store.clone()),
-            });
-        }
+    fn copy_tail(&mut self, series: Series) -> Result<()> {
+        let (directory, first_index) = (&self.store.directory, self.segment.first_index);
+        let copy =
+            self.tail_copies.write_copy(directory, series, first_index, self.synced_index)?;
+        self.due_syncs.extend(copy.map(|copy| PendingSync {
+            target: SyncTarget::Copy(series, copy.number),
+            file: Arc::new(copy.file),
+            store: copy.is_new.then(|| self.store.clone()),
+        }));
         Ok(())
-    }
-
-    fn take_sync_file(&mut self) -> Result<Arc<NamedFile>> {
-        if let Some(file) = self.sync_files.iter().find(|file| Arc::strong_count(file) == 1) {
-            return Ok(file.clone());
-        }
-        let file = Arc::new(self.store.open_segment(self.segment.first_index)?.file);
-        self.sync_files.push(file.clone());
-        Ok(file)
     }
 
     /// The end of the written records.
     fn get_end(&self) -> Position {
-        let running_end = self.running.back().map(|commit| commit.end);
-        running_end.unwrap_or_else(|| self.store.catalog.read().active.get_end())
+        self.written_end.unwrap_or_else(|| self.store.catalog.read().active.get_end())
     }
 }
 
 impl Store {
     /// Makes the records of a commit that has ended readable.
-    fn publish_entries(&self, entries: Vec<Entry>) {
+    fn publish_records(&self, records: Vec<(LogIndex, Record, u64)>) {
         // Before the catalog, so that a reader that sees a delivery finds its batch cached.
-        self.recent_batches.append_batches(entries.iter().filter_map(
-            |entry| match &entry.record {
-                Record::Batch(batch) => Some((entry.index, batch.clone())),
-                _ => None,
-            },
-        ));
+        self.recent_batches.append_batches(records.iter().filter_map(|record| match record {
+            (index, Record::Batch(batch), _) => Some((*index, batch.clone())),
+            _ => None,
+        }));
         if let Some(archive) = self.archive.get() {
             let mut provisional = archive.provisional.lock();
-            entries.iter().for_each(|entry| provisional.apply_record(&entry.record));
+            records.iter().for_each(|(_, record, _)| provisional.apply_record(record));
         }
         let mut catalog = self.catalog.write();
-        for Entry { record, encoded, .. } in entries {
-            catalog.logged_bytes += get_record_bytes(&encoded);
+        for (_, record, size_bytes) in records {
+            catalog.logged_bytes += size_bytes;
             catalog.confirmed.apply_record(&record);
             catalog.early.apply_record(&record);
-            catalog.add_record(get_record_bytes(&encoded), record.into());
+            catalog.add_record(size_bytes, record.into());
         }
     }
 

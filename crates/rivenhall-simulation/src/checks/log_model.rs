@@ -43,8 +43,9 @@ impl LogModel {
         }
     }
 
-    pub(crate) fn start_commit(&mut self, records: &[(LogIndex, Record)]) {
-        self.running_proofs.extend(records.first().map(|(index, _)| (*index, self.records.len())));
+    pub(crate) fn start_commit(&mut self, records: &[(LogIndex, Record)], synced_index: LogIndex) {
+        let proven_count = self.records.len().min(synced_index.0 as usize);
+        self.running_proofs.extend(records.first().map(|(index, _)| (*index, proven_count)));
         self.unconfirmed_records.extend_from_slice(records);
     }
 

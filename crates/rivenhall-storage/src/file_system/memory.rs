@@ -60,8 +60,6 @@ struct Inode {
     dirty_blocks: BTreeSet<usize>,
     /// Blocks of a failed sync: possibly on the medium, but no later sync writes them.
     failed_blocks: BTreeSet<usize>,
-    /// Each open file reports the failures since its last sync, or since it was opened.
-    sync_failure_count: u64,
     /// Reads of these fail until they are written.
     bad_blocks: BTreeSet<usize>,
 }
@@ -122,8 +120,7 @@ impl MemoryFileSystem {
     }
 
     /// Lets `operation_count` more modifying or syncing operations succeed, and fails all later ones.
-    /// As on Linux, a failed `sync_data` leaves its blocks readable but no longer dirty, and every
-    /// open file reports that once.
+    /// As on Linux, a failed `sync_data` leaves its blocks readable but no longer dirty.
     pub fn fail_after_operations(&self, operation_count: u64) {
         self.disk.lock().operations_until_failure = Some(operation_count);
     }
@@ -295,13 +292,10 @@ impl FileSystem for MemoryFileSystem {
 
     fn open_file(&self, name: &str) -> io::Result<Box<dyn File>> {
         let disk = self.disk.lock();
-        let inode = disk.get_inode(name)?;
-        let reported_failure_count = inode.lock().sync_failure_count.into();
         Ok(Box::new(MemoryFile {
             disk: self.disk.clone(),
             name: name.to_owned(),
-            inode,
-            reported_failure_count,
+            inode: disk.get_inode(name)?,
             boot_count: disk.boot_count,
         }))
     }
@@ -343,7 +337,6 @@ struct MemoryFile {
     disk: Arc<Mutex<Disk>>,
     name: String,
     inode: SharedInode,
-    reported_failure_count: Mutex<u64>,
     boot_count: u64,
 }
 
@@ -406,14 +399,8 @@ impl File for MemoryFile {
     fn sync_data(&self) -> io::Result<()> {
         let mut disk = self.lock_disk()?;
         let inode = &mut *self.inode.lock();
-        if disk.begin_operation().is_err() {
-            inode.failed_blocks.append(&mut inode.dirty_blocks);
-            inode.sync_failure_count += 1;
-        }
-        let failure_count = inode.sync_failure_count;
-        if mem::replace(&mut *self.reported_failure_count.lock(), failure_count) < failure_count {
-            return Err(io::Error::other("injected I/O error"));
-        }
+        disk.begin_operation()
+            .inspect_err(|_| inode.failed_blocks.append(&mut inode.dirty_blocks))?;
         disk.sync_count += 1;
         inode.persist_changes(&self.name, |_| true);
         Ok(())

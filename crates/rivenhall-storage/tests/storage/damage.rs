@@ -124,7 +124,7 @@ fn records_inside_a_torn_payload_prove_nothing() {
     writer.commit(vec![(LogIndex(1), create_batch_record(payload))]).unwrap();
     assert!(read_file(&file_system, FIRST_SEGMENT).ends_with(payload));
     // An interrupted commit has not moved the sync mark, and its copy is lost.
-    file_system.remove_file("00.tail").unwrap();
+    file_system.remove_file("000.tail").unwrap();
     write_file(&file_system, "sync-mark", &initial_mark);
     file_system.flip_bit(FIRST_SEGMENT, 8 * SEGMENT_HEADER_BYTES).unwrap();
     let (state, ..) = open_node(&file_system, NODE, SMALL_OPTIONS).unwrap();

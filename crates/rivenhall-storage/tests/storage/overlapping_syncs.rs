@@ -11,8 +11,8 @@ use rivenhall_storage::{
 
 use crate::disk_loss::{assert_loss_after, start_store, store_own_batch};
 use crate::fixture::{
-    FIRST_SEGMENT, Group, HISTORY, HistoryStore, NODE, SMALL_OPTIONS, find_first_batch,
-    format_node, is_own_batch, list_files, open_node,
+    FIRST_SEGMENT, Group, HISTORY, HistoryStore, NODE, SMALL_OPTIONS, count_commit_syncs,
+    find_first_batch, format_node, is_own_batch, list_files, open_node,
 };
 
 fn list_syncs(writer: &mut StoreWriter) -> Vec<PendingSync> {
@@ -32,13 +32,14 @@ fn run_with_power_losses(seed: u64, check: fn(&MemoryFileSystem, LogIndex, &mut 
     let (_, mut writer, _) = open_node(&file_system, NODE, options).unwrap();
     let (mut groups, mut pending, mut finished) = (HISTORY.iter(), Vec::new(), Vec::new());
     while groups.len() + pending.len() + finished.len() > 0 {
-        match random.random_range(0..5) {
-            0 if let Some(group) = groups.next() => writer.start_commit(group.clone()).unwrap(),
-            1 | 2 if !pending.is_empty() => {
+        // In some runs, most syncs last for several commits.
+        match random.random_range(0..[5, 8][seed as usize / 6 % 2]) {
+            4.. if let Some(group) = groups.next() => writer.start_commit(group.clone()).unwrap(),
+            0 | 1 if !pending.is_empty() => {
                 let sync: PendingSync = pending.swap_remove(random.random_range(..pending.len()));
                 finished.push(sync.run());
             }
-            3 | 4 if !finished.is_empty() => {
+            2 | 3 if !finished.is_empty() => {
                 let sync = finished.swap_remove(random.random_range(..finished.len()));
                 writer.finish_sync(sync).unwrap();
             }
@@ -56,7 +57,7 @@ fn run_with_power_losses(seed: u64, check: fn(&MemoryFileSystem, LogIndex, &mut 
 
 #[test]
 fn s1_power_loss_keeps_every_ended_commit_and_causes_no_recovery() {
-    for seed in 0..6 {
+    for seed in 0..12 {
         run_with_power_losses(seed, |disk, durable_index, _| {
             let store = start_store(disk, false).unwrap();
             assert!(store.state.last_index() >= durable_index);
@@ -71,7 +72,7 @@ fn s1_power_loss_and_damage_to_one_file_remove_no_own_batch_unnoticed() {
         run_with_power_losses(seed, |disk, durable_index, random| {
             let segment = list_files(disk, ".log").pop().unwrap();
             let other = list_files(disk, "").choose(random).unwrap().clone();
-            let name = if random.random_bool(0.8) { segment } else { other };
+            let name = if random.random_bool(0.6) { segment } else { other };
             let file = disk.open_file(&name).unwrap();
             let size_bytes = file.get_size_bytes().unwrap();
             let max_distance_bytes = 1 << random.random_range(9..15);
@@ -132,30 +133,58 @@ fn s1_copy_stays_while_the_next_one_is_written() {
     assert!(start_store(&file_system, false).unwrap().state.last_index() > index);
 }
 
-/// The sync that fails has written the pages of both commits, and leaves them clean.
 #[test]
-fn s1_no_commit_ends_after_a_failed_writeback_whichever_sync_sees_it() {
-    for (failing_index, is_written_before) in [(0, true), (1, true), (0, false)] {
+fn commit_ends_while_the_segment_is_syncing() {
+    let (_, mut writer, _) = open_node(&format_node(NODE), NODE, StoreOptions::default()).unwrap();
+    let stalled = HISTORY.iter().position(|group| count_commit_syncs(group) == 1).unwrap();
+    HISTORY[..stalled].iter().for_each(|group| writer.commit(group.clone()).unwrap());
+    writer.start_commit(HISTORY[stalled].clone()).unwrap();
+    let _segment_sync = writer.poll_sync();
+    for group in &HISTORY[stalled + 1..] {
+        writer.commit(group.clone()).unwrap();
+        assert_eq!(writer.get_durable_index(), group.last().unwrap().0);
+    }
+    assert!(writer.get_synced_index() < HISTORY[stalled][0].0);
+}
+
+fn create_small_commit(index: u64) -> Group {
+    vec![(LogIndex(index), Record::ProducerExpiry(index))]
+}
+
+/// Without a batch of its own, nothing else makes the node sync a proof.
+#[test]
+fn copies_resume_after_all_files_were_in_use() {
+    let file_system = format_node(NODE);
+    let (_, mut writer, _) = open_node(&file_system, NODE, StoreOptions::default()).unwrap();
+    for first_index in [1, 1001] {
+        writer.start_commit(create_small_commit(first_index)).unwrap();
+        let segment_sync = writer.poll_sync().unwrap();
+        (1..1000).for_each(|it| writer.commit(create_small_commit(first_index + it)).unwrap());
+        assert!((200..300).contains(&(writer.get_durable_index().0 - first_index)));
+        writer.finish_sync(segment_sync.run()).unwrap();
+        writer.commit(Vec::new()).unwrap();
+        assert_eq!(writer.get_durable_index().0, first_index + 999);
+    }
+}
+
+/// The failed sync leaves its pages readable but clean.
+#[test]
+fn s1_commit_that_has_ended_survives_a_failed_sync_of_the_segment() {
+    for has_power_loss in [false, true] {
         let file_system = format_node(NODE);
         let (_, mut writer, _) = open_node(&file_system, NODE, SMALL_OPTIONS).unwrap();
-        // Each commit has sectors of its own.
-        let mut start_commit = |number: u64| {
-            let indexes = 30 * number - 29..=30 * number;
-            let records = indexes.map(|index| (LogIndex(index), Record::ProducerExpiry(index)));
-            writer.start_commit(records.collect()).unwrap();
-            writer.poll_sync().unwrap()
-        };
-        let mut syncs = vec![start_commit(1)];
-        syncs.extend(is_written_before.then(|| start_commit(2)));
+        writer.start_commit(create_small_commit(1)).unwrap();
+        let segment_sync = writer.poll_sync().unwrap();
+        (2..=30).for_each(|index| writer.commit(create_small_commit(index)).unwrap());
+        assert_eq!(writer.get_durable_index(), LogIndex(30));
         file_system.fail_after_operations(0);
-        let failed = syncs.remove(failing_index).run();
+        assert!(matches!(writer.finish_sync(segment_sync.run()), Err(StorageError::Io { .. })));
         file_system.clear_faults();
-        let other = syncs.pop().unwrap_or_else(|| start_commit(2)).run();
-
-        let results = [other, failed].map(|sync| writer.finish_sync(sync));
-        assert!(results.iter().any(|it| matches!(it, Err(StorageError::Io { .. }))));
-        assert_eq!(writer.get_durable_index(), LogIndex(0));
-        file_system.lose_power(|it| matches!(it, UnsyncedChange::Block { name: "sync-mark", .. }));
-        assert!(!start_store(&file_system, false).unwrap().state.is_recovering());
+        assert!(matches!(writer.commit(Vec::new()), Err(StorageError::WriterFailed)));
+        if !has_power_loss {
+            start_store(&file_system, false).unwrap();
+        }
+        file_system.lose_power(|_| false);
+        assert_eq!(start_store(&file_system, false).unwrap().state.last_index(), LogIndex(30));
     }
 }
