@@ -95,9 +95,16 @@ Completion p50 in ms, in three alternating runs on 8 cores of an idle machine:
 
 At 10,000/s the unsynced records soon exceed a copy, and then stay above it. The first design had 168 to 253 ms there.
 
-On the slow block device, all four nodes share one ext4 journal, and a sync that grows a file takes several writes. 1,000/s for 10 s:
+On the slow block device, all four nodes share one ext4 journal, and a sync that grows a file takes several writes. At 1,000/s:
 
-DEVICE
+| Completion p50, ms, on a busy machine | First 3 s | Next 10 s |
+|---|---|---|
+| 5fc7d67 | 843, 877, 851 | 430, 422, 430 |
+| Overlapping syncs of the segment | 663, 663 | 417, 487 |
+| Copies | 746, 784 | **184, 193** |
+
+A time limit cut the third round short. The first seconds probably go to creating the files and to the growing first segment. At 10,000/s every
+build took about 3 s there. So the goal of 100 ms is met with a delay per sync, and missed on this device.
 
 The price is up to three times the bytes and syncs while commits overlap. With the first design, a node took 0.3 to 0.4 cores at 1,000/s
 instead of 0.12, mostly for acking as often as on a fast disk.
