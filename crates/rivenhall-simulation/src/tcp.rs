@@ -1,5 +1,6 @@
 //! What TCP adds to the latency of a link across regions: slow start, a limit on the bytes in
-//! flight, and retransmissions. As with BBR, loss does not shrink the window.
+//! flight, and retransmissions. As with BBR, loss does not shrink the window. It omits the padding with
+//! which a node opens its windows, so every first use is as slow as one right after a connection.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -9,7 +10,9 @@ use rand::RngExt;
 use crate::network::Traffic;
 use crate::random::Random;
 
-/// Linux's initial receive window, and its largest send buffer.
+/// Linux's initial congestion window.
+const INITIAL_PACKET_COUNT: usize = 10;
+/// Its initial receive window, and its largest send buffer, without the node's socket options.
 const INITIAL_WINDOW_BYTES: usize = 128 << 10;
 const MAX_WINDOW_BYTES: usize = 4 << 20;
 /// Beyond the round trip: until later packets have revealed a loss.
@@ -51,7 +54,7 @@ impl TcpStream {
         let mut completed_at = now;
         traffic.cross_region_bytes += size_bytes;
         while size_bytes > 0 {
-            let mut sent_at = self.wait_for_window(now.max(self.sent_at));
+            let mut sent_at = self.wait_for_window(now.max(self.sent_at), model);
             if std::mem::replace(&mut self.sent_at, sent_at) < sent_at
                 || self.packet_remaining_bytes == 0
             {
@@ -72,9 +75,10 @@ impl TcpStream {
     }
 
     /// Returns the first time from `time` on at which the window has space.
-    fn wait_for_window(&mut self, mut time: Duration) -> Duration {
+    fn wait_for_window(&mut self, mut time: Duration, model: TcpModel) -> Duration {
+        let initial_bytes = INITIAL_WINDOW_BYTES.min(INITIAL_PACKET_COUNT * model.packet_bytes);
         while let Some(&(size_bytes, acknowledged_at)) = self.in_flight.front()
-            && let window_bytes = INITIAL_WINDOW_BYTES + self.window_growth_bytes
+            && let window_bytes = initial_bytes + self.window_growth_bytes
             && (acknowledged_at <= time || self.in_flight_bytes >= window_bytes)
         {
             if window_bytes < MAX_WINDOW_BYTES.min(2 * self.in_flight_bytes) {
