@@ -34,6 +34,8 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [scale](scale.md) | Compressed acks in the log, the trials with 256 and 1,000 nodes, 64 nodes on one machine, and the limits at 10,000 |
 | [scale-collapse](scale-collapse.md) | Why a lag feeds itself in a large committee, four designs compared, and the small fixes |
 | [ack-aggregation](ack-aggregation.md) | A prototype of regional multi-signatures, against all-to-all acks |
+| [ack-cost](ack-cost.md) | Votes indexed on arrival, counted reports, and two bytes per chain |
+| [cold-start](cold-start.md) | Padding opens TCP windows in advance; one rate for remote links and datagrams |
 | [ack-encoding](ack-encoding.md) | What an ack signs where; a tree with four tips per leaf |
 | [compact-acks](compact-acks.md) | A dictionary of tips per connection |
 | [publish-outcomes](publish-outcomes.md) | A producer stops at its first failure |

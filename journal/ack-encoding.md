@@ -44,4 +44,6 @@ The guess was that BLAKE3's own tree would be much the fastest. It is not: a chu
 SIMD lanes. It triples every certificate. Most of the gain comes from hashing each tip once instead of once per ack, which needs no new format.
 Four hashes per leaf save another 29% for 7 to 9% of a certificate. Eight would save 21% more for another 18 to 25%.
 
+That cache then [lost to cache misses](ack-cost.md), so every ack hashes its tips. Four hashes per leaf save the same time, which is 15% of the root.
+
 A header's digest as the leaf would need no cache. But an opening carries tips without their headers, so the leaf must cover the height and incarnation.

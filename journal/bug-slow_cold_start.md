@@ -12,3 +12,7 @@ With the third, and with [reports through other peers](bug-region_cut_withholds_
 
 **Test.** `distant_sender_of_20_mb_per_second_settles_beside_a_slow_disk` is expected to fail. It has the workload that
 `node_with_a_tenth_of_the_needed_disk_speed_delays_no_other` had before it was spread over all senders.
+
+**TCP's slow start is the cause.** With every simulated window open from the start, the same test has a p99 of 353 ms and 3.4 copies, instead of
+1,408 ms and 4.2. A node now [opens its windows with padding](cold-start.md), but only once a connection has carried a batch, and that takes 12 round
+trips. The test starts its full load on new connections, and the simulator has no padding, so it still fails.

@@ -82,3 +82,12 @@ runs, pinned to 8 cores of an idle 32-core machine, which became faster from run
 This corrects the emulation and is no gain of the product. The throughput difference is inside the noise. On the development
 machine, three runs of 4 nodes at 60,000/s had a p99 of 209 to 514 ms before the change and 907 to 2,953 ms after it. Those runs
 did not alternate, and that rate is near the disk's limit, so the cause is unknown; the reported rate is the lower one.
+
+## 128 nodes within 20,000 open files
+
+A listener and a UDP socket per ordered pair needed `3n(n-1)` files: 48,768 at 128 nodes. Now each target has one port on all loopback addresses.
+The dialed address identifies a connection's dialer, and the source port a datagram's sender, which leaves `n(n+1)`: 16,512. One listener per dialer, with
+the target taken from TLS's server name, would not work for datagrams.
+
+One run of `local-128.toml` passed, with all 3,200 messages complete, at most 89 MiB per node, and 1.8 GiB for the testbed. Other processes took
+26 of the 32 cores, so its p99 of 42 s says nothing about the product.

@@ -12,7 +12,7 @@ use crate::types::header::Tip;
 use crate::types::ids::{Incarnation, NodeId};
 use crate::wire::codec;
 
-/// The leaves under one node of the lowest level. Compared with 2, the root takes 29% less time and
+/// The leaves under one node of the lowest level. Compared with 2, the root takes 15% less time and
 /// a certificate is 9% larger (`journal/ack-encoding.md`).
 const GROUP_LENGTH: usize = 4;
 

@@ -1,8 +1,8 @@
 //! An index from each uncertified tip to the queued acks that vote for it.
 //!
 //! An ack is in the CPU's cache when it arrives, and no longer when a quorum needs it. So its votes are
-//! indexed on arrival, whether or not their batches are stored, and a quorum search reads no ack. Its
-//! cost does not depend on how far the acks are ahead of the batches.
+//! indexed on arrival, whether or not their batches are stored, and a quorum search reads no ack,
+//! however far the acks are ahead of the batches (`journal/ack-cost.md`).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
