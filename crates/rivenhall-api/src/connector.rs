@@ -13,14 +13,18 @@ use rivenhall_protocol::Committee;
 use rustls::{CertificateError, ClientConfig};
 use tokio::time::Instant;
 use tokio_rustls::TlsConnector;
-use tonic::Status;
+use tonic::metadata::AsciiMetadataValue;
+use tonic::service::Interceptor;
+use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Channel, Endpoint};
+use tonic::{Request, Status};
 
 use crate::input_monitor::{InputMonitor, KEEPALIVE_INTERVAL};
 use crate::monitored_channel::MonitoredChannel;
 use crate::node_dialer::{NodeAlert, NodeDialer};
+use crate::proto::broadcast_service_client::BroadcastServiceClient;
 use crate::{
-    CommitteeFile, FileError, FirmEntry, GrpcClient, NodeEndpoint, Profile, load_toml, tls,
+    CommitteeFile, FileError, FirmEntry, NodeEndpoint, Profile, load_toml, tls, transport,
 };
 
 /// A PING waits behind the connection's data, so it is the `SilenceTimer` that detects a dead node.
@@ -33,12 +37,13 @@ const PROBE_BYTES_PER_NODE: u64 = 128;
 /// takes tens of milliseconds.
 const RESPONSE_WINDOW_BYTES: u32 = 16 << 20;
 
-/// A response then fits in one frame, and is not copied to reassemble it.
-const MAX_RESPONSE_FRAME_BYTES: u32 = 4 << 20;
-
 /// The maximum of HTTP/2, so that subscriptions that the application does not read cannot block
 /// receipts on the same connection. The stream windows bound the memory.
 const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
+
+/// The generated client on one connection. Clones share the connection.
+pub type GrpcClient =
+    BroadcastServiceClient<InterceptedService<MonitoredChannel, CommitteeMetadata>>;
 
 /// A client profile with its committee and credentials loaded.
 ///
@@ -146,7 +151,11 @@ impl Connector {
     ) -> Result<(GrpcClient, InputMonitor), ConnectError> {
         let channel = self.open_monitored_channel(endpoint).await?;
         let monitor = channel.monitor.clone();
-        Ok((GrpcClient::new(channel, &self.committee), monitor))
+        let digest = self.committee.genesis_digest().to_string().parse().expect("hex is ASCII");
+        let client =
+            BroadcastServiceClient::with_interceptor(channel, CommitteeMetadata { digest })
+                .max_decoding_message_size(transport::get_max_request_bytes(&self.committee));
+        Ok((client, monitor))
     }
 
     /// Opens a new connection to `endpoint` for any of its services, such as the health service.
@@ -180,7 +189,7 @@ impl Connector {
             .origin(origin.parse().expect("a node's TLS name is a URI authority"))
             .initial_stream_window_size(RESPONSE_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .max_frame_size(MAX_RESPONSE_FRAME_BYTES)
+            .max_frame_size(transport::MAX_HTTP2_FRAME_BYTES)
             .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
             .keep_alive_timeout(PING_TIMEOUT)
             .keep_alive_while_idle(true)
@@ -241,6 +250,19 @@ impl Connector {
             }
             _ => ConnectError::Unreachable { endpoint, cause },
         }
+    }
+}
+
+/// Adds the client's committee digest to every call.
+#[derive(Clone, Debug)]
+pub struct CommitteeMetadata {
+    digest: AsciiMetadataValue,
+}
+
+impl Interceptor for CommitteeMetadata {
+    fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
+        request.metadata_mut().insert(transport::COMMITTEE_DIGEST_KEY, self.digest.clone());
+        Ok(request)
     }
 }
 

@@ -9,7 +9,6 @@ mod connector;
 mod convert;
 mod dial;
 mod file;
-mod grpc_client;
 mod input_monitor;
 mod monitored_channel;
 mod node_dialer;
@@ -25,11 +24,10 @@ pub use address::{InvalidAddress, validate_address, validate_socket_path};
 pub use cleartext::{CLEARTEXT_PROTOCOL, ClientStream, accept_cleartext};
 pub use codec::BoundedMessage;
 pub use committee_file::{CommitteeFile, CommitteeFileError, FirmEntry, NodeEntry};
-pub use connector::{ConnectError, Connector, describe_error};
+pub use connector::{CommitteeMetadata, ConnectError, Connector, GrpcClient, describe_error};
 pub use convert::{decode_cursor, decode_digest, decode_node_id, encode_cursor};
 pub use dial::{create_socket, race_addresses};
 pub use file::{FileError, load_toml, read_text, resolve_path, save_toml};
-pub use grpc_client::{CommitteeMetadata, GrpcClient, SubscribeResponses, check_status};
 pub use input_monitor::{InputMonitor, InputSample, ReportScope};
 pub use monitored_channel::MonitoredChannel;
 pub use profile::{NodeEndpoint, Profile};
@@ -38,8 +36,7 @@ pub use socket_options::{open_receive_window, set_socket_option};
 pub use status_report::{ArchiveReport, BlockerReport, MemberReport, StatusReport};
 pub use transport::{
     COMMITTEE_DIGEST_KEY, EARLIEST_CURSOR_KEY, MAX_DEPENDENCY_TIMEOUT, MAX_HTTP2_FRAME_BYTES,
-    MAX_SUBJECT_PATTERNS, PREFIX_BYTES, PROGRESS_REPORTS_KEY, STREAM_WINDOW_BYTES,
-    get_max_request_bytes,
+    MAX_SUBJECT_PATTERNS, PROGRESS_REPORTS_KEY, STREAM_WINDOW_BYTES, get_max_request_bytes,
 };
 
 /// The code generated from `proto/rivenhall/v1`.

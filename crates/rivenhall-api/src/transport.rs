@@ -4,9 +4,6 @@ use std::time::Duration;
 
 use rivenhall_protocol::Committee;
 
-/// gRPC's compression flag and length, which precede each message.
-pub const PREFIX_BYTES: usize = 5;
-
 /// The metadata entry in which a client sends its committee's digest, in hex.
 pub const COMMITTEE_DIGEST_KEY: &str = "rivenhall-committee-digest";
 

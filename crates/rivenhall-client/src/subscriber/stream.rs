@@ -7,13 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{OptionFuture, join_all};
-use rivenhall_api::{
-    GrpcClient, SubscribeResponses, decode_cursor, decode_node_id, encode_cursor, proto,
-};
+use rivenhall_api::{GrpcClient, decode_cursor, decode_node_id, encode_cursor, proto};
 use rivenhall_protocol::{Cursor, InvalidInput, MessageId, NodeId, Sequence};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep};
-use tonic::{Response, Status};
+use tonic::{Response, Status, Streaming};
 
 use super::idle::{Progress, wait_until_idle};
 use super::message::{count_messages, decode_batch};
@@ -66,7 +64,7 @@ pub(super) struct SubscriptionStream {
 
 struct OpenStream {
     first_response: proto::SubscribeResponse,
-    responses: SubscribeResponses,
+    responses: Streaming<proto::SubscribeResponse>,
 }
 
 impl SubscriptionStream {
@@ -269,7 +267,7 @@ impl SubscriptionStream {
             tokio::select! {
                 biased;
                 Some(node) = OptionFuture::from(search.as_mut().as_pin_mut()) => return Ok(node),
-                item = responses.read_response() => response = require_response(&endpoint, item)?,
+                item = responses.message() => response = require_response(&endpoint, item)?,
                 () = stall, if has_other_node => {
                     return Err(Error::Unavailable(format!("{endpoint} has stopped sending")));
                 }
@@ -380,11 +378,11 @@ fn decode_earliest(status: &NodeStatus) -> Result<Cursor, InvalidInput> {
 /// Includes the first response, so that a node that accepts and fails every stream counts as
 /// unavailable.
 async fn open_stream(
-    connection: GrpcClient,
+    mut connection: GrpcClient,
     request: proto::SubscribeRequest,
 ) -> Result<Response<OpenStream>, Status> {
-    let mut responses = connection.open_subscription(&request).await?;
-    let first_response = (responses.read_response().await?)
+    let mut responses = connection.subscribe(request).await?.into_inner();
+    let first_response = (responses.message().await?)
         .ok_or_else(|| Status::unavailable("the stream ended without a response"))?;
     Ok(Response::new(OpenStream { first_response, responses }))
 }

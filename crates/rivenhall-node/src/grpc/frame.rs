@@ -7,9 +7,9 @@ use std::ops::Range;
 use bytes::{Buf, BufMut, Bytes};
 use prost::Message;
 use prost::encoding::encode_varint;
-use rivenhall_api::PREFIX_BYTES;
 
 use super::protobuf::{ByteCount, Output};
+use super::requests::PREFIX_BYTES;
 
 #[derive(Default)]
 pub(super) struct Frame {

@@ -5,12 +5,15 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use h2::{FlowControl, RecvStream};
-use rivenhall_api::{BoundedMessage, PREFIX_BYTES, STREAM_WINDOW_BYTES};
+use rivenhall_api::{BoundedMessage, STREAM_WINDOW_BYTES};
 use tokio::sync::mpsc;
 use tonic::Status;
 
 use super::quota::{Account, Charge};
 use super::scheduler::Task;
+
+/// gRPC's compression flag and length.
+pub(super) const PREFIX_BYTES: usize = 5;
 
 /// The allocation and the queue entry of a request.
 const REQUEST_OVERHEAD_BYTES: usize = 128;

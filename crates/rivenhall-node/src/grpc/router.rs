@@ -9,14 +9,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use http_body_util::{BodyExt, Full, StreamBody};
 use rivenhall_api::proto::Method;
 use rivenhall_api::proto::broadcast_service_server::SERVICE_NAME;
-use rivenhall_api::{COMMITTEE_DIGEST_KEY, PROGRESS_REPORTS_KEY, ReportScope, check_status};
+use rivenhall_api::{COMMITTEE_DIGEST_KEY, PROGRESS_REPORTS_KEY, ReportScope};
 use rivenhall_protocol::InvalidInput;
-use tonic::Status;
 use tonic::body::Body;
 use tonic::codegen::Service;
 use tonic::codegen::http::request::Parts;
 use tonic::codegen::http::{HeaderMap, Request};
 use tonic::service::Routes;
+use tonic::{Code, Status};
 
 use super::authorization::Caller;
 use super::certificates::send_certificate;
@@ -215,7 +215,9 @@ impl Router {
                 Err(frame) => trailers = frame.into_trailers().unwrap_or_default(),
             }
         }
-        check_status(&trailers)
+        Status::from_header_map(&trailers)
+            .filter(|status| status.code() != Code::Ok)
+            .map_or(Ok(()), Err)
     }
 
     /// Rejects a call that names another committee. Its cursors and message IDs would silently
