@@ -247,7 +247,7 @@ impl SubscribeStream {
     ) -> bool {
         let Some(subscription) = &mut self.subscription else { return false };
         // Either the reservation or the turn bounds the memory of the responses being built.
-        let (reservation, mut turn, max_body_bytes) = if self.view.patterns.is_empty() {
+        let (reservation, turn, max_body_bytes) = if self.view.patterns.is_empty() {
             let reservation = responses.reserve_bytes(self.service.get_max_response_bytes()).await;
             (Some(reservation), None, LIVE_RESPONSE_BYTES)
         } else {
@@ -260,7 +260,7 @@ impl SubscribeStream {
             Some(registration) => registration.append_matches(subscription, &mut builder),
             None => subscription.visit_cached_batches(&mut |batch| builder.append_batch(batch)),
         }
-        turn.iter_mut().for_each(FilterTurn::charge_time);
+        turn.iter().for_each(FilterTurn::charge_time);
         if builder.is_empty() {
             return false;
         }
