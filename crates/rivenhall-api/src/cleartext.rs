@@ -26,7 +26,10 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> ClientStream for T {}
 
 pub(crate) async fn request_cleartext(mut stream: client::TlsStream<Socket>) -> io::Result<Socket> {
     let user_id = rustix::process::geteuid().as_raw();
-    let seen_user_id = exchange_user_ids(&mut stream, user_id).await?;
+    let result = send_user_id(&mut stream, user_id).await;
+    // The alert of a node that has closed the connection says more than the failed write.
+    let seen_user_id = stream.read_u32().await?;
+    result?;
     check_user_ids(user_id, seen_user_id)?;
     let mut socket = stream.into_inner().0;
     socket.disable_read_ahead();
@@ -36,7 +39,9 @@ pub(crate) async fn request_cleartext(mut stream: client::TlsStream<Socket>) -> 
 
 pub async fn accept_cleartext(mut stream: server::TlsStream<Socket>) -> io::Result<Socket> {
     let seen_user_id = stream.get_ref().0.get_ref().peer_cred()?.uid();
-    let user_id = exchange_user_ids(&mut stream, seen_user_id).await?;
+    // The response lets the client send cleartext, which rustls must not read with this record.
+    let user_id = stream.read_u32().await?;
+    send_user_id(&mut stream, seen_user_id).await?;
     check_user_ids(user_id, seen_user_id)?;
     let mut socket = stream.into_inner().0;
     socket.disable_read_ahead();
@@ -44,15 +49,9 @@ pub async fn accept_cleartext(mut stream: server::TlsStream<Socket>) -> io::Resu
     Ok(socket)
 }
 
-async fn exchange_user_ids(stream: &mut impl ClientStream, user_id: u32) -> io::Result<u32> {
-    let result = async {
-        stream.write_u32(user_id).await?;
-        stream.flush().await
-    };
-    let result = result.await;
-    // The alert of a node that has closed the connection says more than the failed write.
-    let other_user_id = stream.read_u32().await?;
-    result.map(|()| other_user_id)
+async fn send_user_id(stream: &mut impl ClientStream, user_id: u32) -> io::Result<()> {
+    stream.write_u32(user_id).await?;
+    stream.flush().await
 }
 
 fn check_user_ids(user_id: u32, seen_user_id: u32) -> io::Result<()> {

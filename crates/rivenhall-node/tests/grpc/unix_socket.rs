@@ -1,6 +1,7 @@
 //! `grpc_socket`: the same authentication and permissions as on TCP, without the encryption.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use rivenhall_api::proto::GetStatusRequest;
 use rivenhall_api::{CLEARTEXT_PROTOCOL, Profile, tls};
@@ -9,6 +10,7 @@ use rivenhall_node::{Node, NodeConfig};
 use rivenhall_protocol::NodeId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UnixStream};
+use tokio::time::timeout;
 use tonic::Code;
 
 use crate::cluster::{get_status, start_quorum_in};
@@ -76,6 +78,8 @@ async fn cleartext_needs_the_unix_socket_and_the_user_id_of_its_other_end() {
     for stated_id in [user_id, user_id + 1] {
         let socket = UnixStream::connect(&path).await.unwrap();
         let mut stream = offer_cleartext().connect(name.clone(), socket).await.unwrap();
+        // An earlier response would let a client send cleartext while the node still reads TLS.
+        assert!(timeout(Duration::from_millis(200), stream.read_u8()).await.is_err());
         stream.write_u32(stated_id).await.unwrap();
         assert_eq!(stream.read_u32().await.unwrap(), user_id);
         let mut socket = stream.into_inner().0;
