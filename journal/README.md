@@ -75,6 +75,9 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [node-threads](node-threads.md) | Two workers and the allocator's stacks stay; why the cost per message has not fallen |
 | [client-data-path](client-data-path.md) | Cached reads in the calling task, and replay without hashing |
 | [reference-load](reference-load.md) | Runs on 64 machines, and why the p99 at 50,000/s misses its goal |
+| [whole-batches](whole-batches.md) | Stored bytes inside the same RPC; cleartext on a Unix socket after the handshake |
+| [filter-turns](filter-turns.md) | Filters wait for their budget without a reservation |
+| [publisher-overload](publisher-overload.md) | Shared connections, gradual failovers, and a node that sheds streams while it is behind |
 | [client-permissions](client-permissions.md) | A list of serial numbers, and hashes that count as payloads |
 | [certificate-renewal](certificate-renewal.md) | The ceremony, reloading at SIGHUP and graceful shutdown |
 | [host-faults](host-faults.md) | Waits, socket options, descriptors and standard error |
