@@ -26,7 +26,7 @@ filters together match all 500,000 messages of their period. Three alternating r
 | One turn | 79; 57; 142 | 557; 508; 557 | 69; 159; 148 |
 
 I had not expected a single turn to matter, since the budget is half of a thread anyway. My explanation is that passing it on takes a round
-of the scheduler, where the old pool admitted five calls per round. EIGHT
+of the scheduler, where the old pool admitted five calls per round. The gain of eight turns is not measured: the machine was overloaded.
 
 **Open.** In no run did the filtered subscriptions keep up. One that is further behind than the batch cache, 1.3 s here, reads a whole
 batch from the log for each match, and so stays behind. Sharing those reads between subscriptions is not built.

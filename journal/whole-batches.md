@@ -35,8 +35,8 @@ which decodes the old form as the old one did.
 
 The Unix runs had the in-frame decoding that is described below. The reader's gain over TLS, about 13%, is far from the prototype's.
 
-**All interfaces,** as medians of up to three runs at a load average of 110 to 190, where rates meant nothing. The Unix column has
-one or two runs. `grpc` is the generated client without the flag, so it is the control. The first column again has the new Rust and
+**All interfaces,** as medians of up to three runs at a load average of 110 to 190, where rates meant nothing. Some Unix cells
+have fewer runs. `grpc` is the generated client without the flag, so it is the control. The first column again has the new Rust and
 Python clients, and the old command line.
 
 | Payload | Case | Reader | Node of 5fc7d67 | TLS | Unix socket |
