@@ -1,0 +1,115 @@
+# Pushing along fixed paths, and pulling what peers offer
+
+**Not in the product yet.** The code is [`experiments/dissemination.patch`](../experiments/dissemination.patch). It replaces the relays that
+[collapse](scale-collapse.md). It is far better than they are against liars that drop pushes, and **worse under overload** and on cold
+connections. That must be fixed first.
+
+## Design
+
+`replica/dissemination` has one interface, `Disseminator`, and `replica/timing.rs` derives its periods from the ack interval.
+
+| File | Job |
+|---|---|
+| `overlay.rs` | Up to 10 neighbors in a circulant graph, one partner per region, and each feed's exit and entry |
+| `links.rs` | Credit, and one write per link and tick. The only new frame is `LinkUpdate`. |
+| `pusher.rs` | Pushes along the path, skips peers without credit, and announces to the other neighbors |
+| `offers.rs`, `batch_puller.rs` | One kind of request for a new, a lost and an old batch; the budget for duplicates; fork probes |
+| `ack_puller.rs` | Pulls acks in a large region, and after the announcements of partners and of the rotating link |
+| `subscriptions.rs` | A feed that needed a repair is pushed by the peer that repaired it, until its own path works |
+| `responder.rs` | Serves a neighbor each recent batch once from memory, and all else from the log at low priority |
+| `backlog.rs`, `certificates.rs` | The lag, and certificates within half a core |
+| `scheduler.rs`, `ranges/`, `refetch.rs` | Almost unchanged. Ranges start only beyond a window, or for compacted data. |
+
+It deletes routes, leases, detours, relay backoff, overload levels, the loss detector, the follower's four modes and steps, feed replays,
+direct acks and `HeightMask`. Without unit tests, these parts have 62 constants instead of 86, but **4,291 lines instead of 3,902**.
+
+It differs from the [proposal](scale-collapse.md#recommendation) in five points:
+
+- **One copy of a batch crosses regions,** and two of an ack. Two copies take 14 times the payload, and the goal is at most 10.
+- **The entry pushes to its neighbors.** With one copy it must serve all of them anyway, and pulling instead took 479 ms instead of 471, and 1.55 cores instead of 1.50. Only the first entry of a
+  feed pushes, so liars cannot make every node of a region send to all others. A substitute only announces.
+- **Credit is a time.** A peer echoes sequence numbers. One that is a round trip and a stall timeout late relays nothing. It is still pushed
+  to for 1.5 s, because a queue costs it less than pulls do. No byte limit has to match a rate or a distance.
+- **There are subscriptions.** The proposal's model took 1.9 s against dropping liars without them. A feed has at most one, three timely
+  duplicates end it, and a congested node has none. Without them, the run with 21 dropping liars takes over 4 s and does not drain, instead of 508 ms.
+- **A node that is behind gets acks directly from their signers,** as a follower did. On its links they waited up to 2.5 s behind its own backlog.
+
+With one region, or one node in each, a sender still pushes to all peers, and acks serve as announcements.
+
+## Results
+
+`scale_collapse`, one deterministic run per cell: 64 nodes of 3.5 cores, 50,000 messages of 2,000 bytes a second, skew 1. **Nothing ran on
+real processes.** The relays are 87f4316, and the patch was on a8c7562: both confirm in causal order at `q` reports, and have no parity and no
+warmed connections. Cells are the highest p99 in ms of a second at the last node, and after a semicolon that of the last second. The fault
+starts at 2 s, and at 1 s in the burst. [`experiments/dissemination`](../experiments/dissemination) has the commands and every second.
+
+| Case | Relays | Patch | Bytes across regions per payload byte, at the end: relays; patch |
+|---|---|---|---|
+| No fault | 473 | 484; 471 | 7.6; 7.7 |
+| 3 nodes with 1 core for 3 s: all nodes | 1,643; 455 | **805**; 453 | 8.0; 7.7 |
+| The other nodes in that run | 782 | 686 | |
+| 1 node paused for 3 s: all nodes; the others | 4,205; 799 | 3,463; 769 | 7.7; 7.8 |
+| 0.1% loss | 591; 486 | 514; 488 | 7.7; 7.8 |
+| 21 silent | 1,613; 663 | 1,521; 665 | 4.5; 5.3 |
+| 21 silent, and 0.1% loss | 1,681; 1,188 | 1,428; **794** | 4.7; 5.5 |
+| 21 liars take credit, and send no batch or ack | 1,972; 662 | 1,538; 695 | 4.6; 5.3 |
+| 21 liars ack, and forward and serve nothing | over 6,068; does not drain | **1,116; 508** | 3.7; 9.5 |
+| 13 such liars, 0.05% loss, a region paused for 5 s: the other nodes | over 14,607; does not drain | **1,048; 522** | 8.1; 10.4 |
+| That region | Not current after 10 s | Not current after 10 s, at about 4 s of lag | |
+| One sender has all the load, on cold connections | 627; **503** | 657; 657 | 7.3; 6.9 |
+| Twice the load for 4 s, on 1.5 to 2.9 cores | 5,578; **484** | 7,153; **does not drain in 12 s** | 8.6; 25.9 |
+| 256 nodes, no fault, skew 0.7 | 561; 556 | 595; 593 | 12.0; 11.6 |
+
+| Median node without a fault: relays; patch | Cores | Writes/s | MB/s sent by the busiest node |
+|---|---|---|---|
+| 64 nodes | 1.44; 1.50 | 1,588; 1,812 | 116; 116 |
+| 256 nodes | 2.14; 2.02 | 2,805; 1,650 | 239; 155 |
+
+The dropping liars also reproduce, for the first time in a simulator, a collapse of the relays at 64 nodes. The model charges constants for
+the replica's work. Its real time was not compared, because the machine was overloaded.
+
+**Two copies of a batch** (`BATCH_COPY_COUNT`) gave the same p99 without a fault, 471 ms, for 14.0 times the payload and 1.62 cores. Under faults
+they took 2.1 to 3.2 s. **That says nothing about a second path:** 10% of the bytes then arrive twice, which uses up the budget for duplicates
+and delays every repair. Exempt the second copy before comparing again. Parity was not compared.
+
+## What failed
+
+| Version | Result | Cause and change |
+|---|---|---|
+| A budget of 2% and 4 MB, beyond which repairs wait 1 s and none is repeated | Dropping liars: over 3,800 ms. Without any budget: 880; 465. | The onset duplicates 10% for 2 s. Once the budget was gone, each liar held its requests for seconds. |
+| Only repeated requests count against it | The burst sent 54 times the payload across regions, and 79% were duplicates. | Under overload the duplicates come from first requests that overtake a queued push. Now all count, the allowance is 10% and 8 MB, and the delay rises gradually: 21%. |
+| At most 4 requests per chain | A striped chain stayed over 100 batches behind. | Half of its stripes were missing, and each hole is a request. The limit is now 8 MiB. |
+| An entry is skipped at its first late echo | One hot sender: 2,114 ms, and 759 after the change | Each substitute repeated slow start. Credit now lasts three times as long while echoes keep arriving. |
+| Every node of a region repairs from other regions at once | One hot sender: 14.9 times the payload; with 3 of 8 nodes, 11.0 | The others now wait 400 ms. With dropping liars, the onset rose from 880 to 1,092 ms in the same change. |
+| A congested relay is replaced by any healthy node | Part of the burst's 54 times | The last healthy node got all feeds. Only the next node is tried now. |
+| A late neighbor gets announcements at once | Two tests of slow links did not recover in time. | Pulls wait for the node's own input delay and leave holes. It is now pushed to until it is behind. |
+| A request to another region holds back a neighbor's offer | The first second: 570 ms instead of 487 | The neighbor is asked too. |
+
+## Remaining steps
+
+1. **Overload.** In the burst, nodes keep pulling from other regions (25 times the payload), 8 to 21% are duplicates, and the median node
+   fetches 23 certificates a second. My guesses, none confirmed: a node that is behind asks remote links at once, and its congested neighbors
+   lose their preference; it alternates between behind and live, and each switch costs a gap and duplicates; the scheduler's 48 MiB queue
+   seconds of work at a slow node, so its claims are stale. Let one node per region fetch a backlog, and limit the credit to about 300 ms.
+2. **Any duplicate counts against the budget,** so one liar that repeats batches can add 2 s to every repair. Count only heights that this node requested.
+3. **14 tests fail:** see the patch's header. Start with the two of S7, in which a recovery does not end. None of their limits was changed.
+4. Send `LinkUpdate` in datagrams too, or a lost segment takes the credit of a link whose batches arrive. Then compare copies and parity.
+5. The test liar drops pushes (`selective_relay`) and ignores requests (`ignore_fetches`). It does not yet send false announcements,
+   echoes or loads, or repeat batches to end a subscription.
+6. Not replaced yet: report requests, periodic probes, lag broadcasts, the stretch, the input delay meter, and the lag verdict that
+   postponement needs. The scheduler still has its 16 constants, and `plan_pull` should be split.
+7. The mock peers of `node_cost` and `replica_cost` echo nothing, so those benchmarks stop forwarding after 1.5 s. The metric `overload_level`
+   becomes `congested`, which needs a changelog entry. So does the wire version, if version 5 has been released by then.
+8. Not run: 256 nodes under faults, the collapse of [scale-collapse](scale-collapse.md), 1,000 nodes, and any real cluster.
+
+## Tests that the patch changes
+
+- Deleted with their mechanism: relay backoff (2), overload exclusion (2), feed replays (2), direct acks, and the unit tests of overload
+  levels and loss. New: skipping a congested entry, the entry's pushes, serving once, a neighbor that never serves, the rotating link, update
+  validation, the overlay and the timing inequalities.
+- **Weaker or different, so they need a second opinion:** `regions.rs` allows pulls inside a region, gives a silent relay 40 batches instead
+  of 20, and expects 9 to 13 acks instead of 15 at a node that is behind. A batch that one peer has acked is fetched after 44 ms instead of 1 s,
+  and the mutant for that wait is gone. A node of 256 is behind after 2.9 s instead of 6.
+- Only the set-up: the stretch test waits 10 ms instead of 100, because more timers end a stretch sooner. The slow uplink of `clearance.rs` passes
+  link updates. `s5_adopted_branch…` blocks two peers, since one is no longer needed in time. `s4_recovered_node_casts_no_vote…` selects acks by
+  signer, since the node now forwards others'. The scripted peers of `catch_up` push under credit.
