@@ -55,3 +55,17 @@ in ms, by the sender's region.
 | All | 368 | 446; 482 | **402; 441** |
 
 The gain is 41 ms, where the floors differ by 66. The old floor takes the worst earlier batch, and batches leave only once per interval.
+
+## On real processes
+
+`scenarios/regions-32.toml` on an otherwise idle 32-core AMD EPYC virtual machine, with fsync and TLS. The variants alternated. Each cell has three runs
+of the second phase, in ms. Log order is the same commit, with every earlier delivery as a prerequisite. The last row also has all other changes up to
+that commit, among them overlapping commits and a new tally.
+
+| Variant | Completion p50 | Completion p99 | Receipt p99 | Node CPU per message, µs |
+|---|---|---|---|---|
+| Log order | 474; 473; 736 | 523; 527; 1,851 | 506; 509; 1,671 | 86; 85; 76 |
+| Causal order (ea485aa) | 500; 422; 518 | 952; 482; 1,173 | 876; 443; 1,084 | 98; 83; 82 |
+| [Early showing](early-showing.md), and [equal intervals](report-latency.md) (f10bf22) | 356; 777; 892 | 427; 1,662; 1,382 | 438; 1,649; 1,312 | 100; 93; 86 |
+
+Five of the nine runs, of all three variants, had stalls of a second with idle cores. All 32 nodes share one disk and write about 200 MB/s to it.

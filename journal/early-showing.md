@@ -78,3 +78,11 @@ The four with a liar now apply the operator's decision first, which lifts nothin
 `starvation` compares a starved node's latency with an idle one's, less a constant for the reports. Early showing lowered only the idle latency, so
 those tests now wait for confirmations, as they did before. Their constant fell from 80 to the measured 66 ms, which lowers every absolute limit. The
 limit of the one relative assertion was 245 ms in log order, and is 227 ms now.
+
+## An independent test
+
+A model tester built the hard case on real processes: a shown batch whose other holders were two liars and a stopped node, a fork, and an
+erased disk. The node refused to publish, `settle` refused the subscriber's cursor, and the batch returned with its holder.
+
+It found that `status` had no warning after `settle`, although the node still counts towards the limit of P1 and the runbook waits for empty warnings before
+the next disk. The warning now stays. No test bounds how often an operator is needed: in the simulator, it was 3 of 1,500 seeds.

@@ -209,7 +209,8 @@ pub enum Phase {
     Recovering { covered_count: usize, required_count: usize },
     /// The node acks, and does not publish yet.
     #[error(
-        "the node is finishing a recovery or a takeover: {chain_count} chains wait for a delivery or an opening"
+        "the node is finishing a recovery or a takeover: {chain_count} chains wait for a delivery, an \
+         opening or a peer that the warnings of `rivenhall status` name"
     )]
     Settling { chain_count: usize },
     #[error("the node is active")]

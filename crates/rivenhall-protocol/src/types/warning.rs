@@ -36,9 +36,15 @@ pub enum Warning {
     #[error(
         "this node may have shown messages of node {chain} that it has lost with its disk, and \
          publishes nothing until node {peer} and its other peers have excluded that; start that \
-         node, or run `rivenhall settle --node {node}` with the cursors of this node's subscribers"
+         node, or run `rivenhall settle --node {node} --profile PROFILE --cursor CURSOR` with one \
+         --cursor per subscriber of this node"
     )]
     UnsettledChain { chain: NodeId, peer: NodeId, node: NodeId },
+    #[error(
+        "an operator has let this node publish, but it counts as a lost disk on the chain of node \
+         {chain} until node {peer} and its other peers have replied; do not replace another disk"
+    )]
+    OverriddenChain { chain: NodeId, peer: NodeId },
     #[error(
         "the held messages of {0} exceed its share of this node's disk, so this node delays their \
          acks; that firm must publish less until the holders have caught up"

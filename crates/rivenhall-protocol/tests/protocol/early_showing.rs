@@ -291,9 +291,11 @@ fn s7_operator_lets_a_node_publish_after_the_cursor_and_the_chain_stays_unsettle
     settle(&mut node).unwrap();
     node.run_for(10 * SECOND);
     assert_eq!(node.commits, [CommitId(7)]);
-    for node in node.list_restart_variants() {
+    for mut node in node.list_restart_variants() {
+        node.run_for(SECOND);
         let status = node.replica.status_view().get_status();
-        assert_eq!((status.phase, status.warnings), (Phase::Active, vec![]));
+        let warning = Warning::OverriddenChain { chain: NodeId(LIAR), peer: NodeId(1) };
+        assert_eq!((status.phase, status.warnings), (Phase::Active, vec![warning]));
         assert!(node.replica.durable_state().list_unsettled_chains().eq([NodeId(LIAR)]));
     }
 }

@@ -37,7 +37,9 @@ fn assert_recovery_ends(cluster: &mut Cluster, send_lies: impl FnMut(&mut [Node]
     assert!(replica.durable_state().list_unsettled_chains().all(|chain| chain == NodeId(LIAR)));
     replica.override_settlement(CommitId(0), &Cursor::default()).unwrap();
     cluster.nodes[0].advance_replica();
-    let status = cluster.nodes[0].replica.status_view().get_status();
+    let mut status = cluster.nodes[0].replica.status_view().get_status();
+    let liar = NodeId(LIAR);
+    status.warnings.retain(|it| *it != Warning::OverriddenChain { chain: liar, peer: liar });
     assert_eq!((status.phase, status.warnings), (Phase::Active, vec![]));
 }
 

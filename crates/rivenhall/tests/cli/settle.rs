@@ -34,7 +34,8 @@ async fn s7_status_names_the_command_that_lets_a_node_publish_without_an_absent_
     nodes[4] = workspace.spawn_node(0);
     let has_warning = |status: &Value| {
         let warnings = status["warnings"].to_string();
-        warnings.contains("until node 5") && warnings.contains("`rivenhall settle --node 0`")
+        warnings.contains("until node 5")
+            && warnings.contains("`rivenhall settle --node 0 --profile")
     };
     workspace.wait_until_status(0, has_warning).await;
 

@@ -287,7 +287,7 @@ impl Recovery {
         }
         if state.list_unsettled_chains().any(|chain| state.is_settlement_awaited(chain)) {
             outbox.append_record(state, Record::Recovery(RecoveryRecord::SettlementOverride));
-            self.settlement.warnings.clear();
+            self.settlement.request_scan();
         }
         Ok(())
     }

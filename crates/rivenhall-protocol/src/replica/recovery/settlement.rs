@@ -42,6 +42,11 @@ impl Settlement {
         self.probe_at.into_iter().chain(self.scan_at).min()
     }
 
+    /// The next step then updates the warnings.
+    pub(super) fn request_scan(&mut self) {
+        self.scan_at = None;
+    }
+
     pub(super) fn handle_own_ack(&mut self, ack: &Arc<VerifiedAck>) {
         let known_version = self.earlier_ack.as_ref().map(|it| it.statement.version());
         if known_version < Some(ack.statement.version()) {
@@ -86,7 +91,10 @@ impl Settlement {
                         outbox
                             .append_record(state, Record::Recovery(RecoveryRecord::Settled(chain)));
                     }
-                    Some(peer) if is_overdue && state.is_settlement_awaited(chain) => {
+                    Some(peer) if !state.is_settlement_awaited(chain) => {
+                        self.warnings.push(Warning::OverriddenChain { chain, peer });
+                    }
+                    Some(peer) if is_overdue => {
                         self.warnings.push(Warning::UnsettledChain {
                             chain,
                             peer,
