@@ -69,3 +69,16 @@ that commit, among them overlapping commits and a new tally.
 | [Early showing](early-showing.md), and [equal intervals](report-latency.md) (f10bf22) | 356; 777; 892 | 427; 1,662; 1,382 | 438; 1,649; 1,312 | 100; 93; 86 |
 
 Five of the nine runs, of all three variants, had stalls of a second with idle cores. All 32 nodes share one disk and write about 200 MB/s to it.
+On a tmpfs, where a sync costs nothing, no run stalled:
+
+| Variant | Completion p50 | Completion p99 | Median subscriber's p99 | Receipt p99 | Node CPU per message, µs |
+|---|---|---|---|---|---|
+| Log order | 464; 462; 464 | 507; 505; 509 | 477; 476; 479 | 492; 491; 492 | 74; 78; 73 |
+| Causal order | 414; 413; 411 | 457; 457; 455 | 420; 418; 419 | 421; 421; 420 | 94; 85; 77 |
+| Early showing, and equal intervals | 346; 344; 345 | **388; 388; 388** | 354; 352; 353 | 416; 415; 416 | 90; 83; 87 |
+
+Causal order gains 50 ms by itself, and the rest 68 ms. The goal of 343 ms is missed by 45 ms, or by 84 ms in the one run on a disk without a stall.
+[Intervals and relays](report-latency.md) take most of what exceeds the floor. Real processes are 36 ms slower than the simulator, which I have not broken down.
+
+CPU time per message rose by about 15%. The last variant verifies 12% more signatures, and causal order was then measured with the tally that scanned each
+chain's claims in every step. No profile separates these causes.

@@ -202,13 +202,16 @@ fn s7_reply_of_every_peer_settles_only_after_what_they_report_is_delivered() {
     assert_waits_for_holder(&cluster, 1);
 }
 
-/// The holder's ack from before it has delivered does not name the new incarnation of node 0.
+/// The acks of the holder and of node 0 are from before the delivery. The first does not name the new
+/// incarnation, and the second no fork.
 #[test]
-fn s7_ack_with_other_voter_incarnations_is_no_reply() {
+fn s7_acks_from_before_the_delivery_settle_nothing() {
     let fixture = Fixture::with_firms(7, 1);
     let [chain, fork] = ["x", "y"].map(|payload| fixture.create_chain(LIAR, 1, payload));
     let mut cluster = show_and_lose_batch(&fixture, 1, [&chain, &fork]);
-    cluster.nodes[0].receive_frame(LIAR, &fixture.sign_ack(1, 1, &[], &[]));
+    for signer in [0, 1] {
+        cluster.nodes[0].receive_frame(LIAR, &fixture.sign_ack(signer, 1, &[], &[]));
+    }
     recover_without_holder(&fixture, &mut cluster, 1);
     assert_waits_for_holder(&cluster, 1);
 }

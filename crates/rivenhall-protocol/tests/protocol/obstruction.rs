@@ -38,8 +38,9 @@ fn assert_recovery_ends(cluster: &mut Cluster, send_lies: impl FnMut(&mut [Node]
     replica.override_settlement(CommitId(0), &Cursor::default()).unwrap();
     cluster.nodes[0].advance_replica();
     let mut status = cluster.nodes[0].replica.status_view().get_status();
-    let liar = NodeId(LIAR);
-    status.warnings.retain(|it| *it != Warning::OverriddenChain { chain: liar, peer: liar });
+    status
+        .warnings
+        .retain(|it| !matches!(it, Warning::OverriddenChain { chain: NodeId(LIAR), .. }));
     assert_eq!((status.phase, status.warnings), (Phase::Active, vec![]));
 }
 

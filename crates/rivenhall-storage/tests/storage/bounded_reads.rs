@@ -322,6 +322,7 @@ fn b9_read_from_before_a_skip_ends_at_the_first_unconfirmed_delivery() {
         if let Ok(Some(mut subscription)) = reader.subscribe(Cursor::default()) {
             let result = read.read_available(&mut subscription, &reader, random);
             assert!(matches!(result, Ok(()) | Err(StorageError::Deleted)), "{result:?}");
+            assert!(reader.get_delivered_cursor().includes(&read.cursor));
             case_count
                 .update(|count| count + usize::from(read.cursor < reader.get_delivered_cursor()));
         }
