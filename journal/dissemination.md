@@ -92,7 +92,7 @@ and delays every repair. Exempt the second copy before comparing again. Parity w
    lose their preference; it alternates between behind and live, and each switch costs a gap and duplicates; the scheduler's 48 MiB queue
    seconds of work at a slow node, so its claims are stale. Let one node per region fetch a backlog, and limit the credit to about 300 ms.
 2. **Any duplicate counts against the budget,** so one liar that repeats batches can add 2 s to every repair. Count only heights that this node requested.
-3. **14 tests fail:** see the patch's header. Start with the two of S7, in which a recovery does not end. None of their limits was changed.
+3. **12 tests fail:** see the patch's header. None of their limits was changed.
 4. Send `LinkUpdate` in datagrams too, or a lost segment takes the credit of a link whose batches arrive. Then compare copies and parity.
 5. The test liar drops pushes (`selective_relay`) and ignores requests (`ignore_fetches`). It does not yet send false announcements,
    echoes or loads, or repeat batches to end a subscription.
@@ -112,4 +112,4 @@ and delays every repair. Exempt the second copy before comparing again. Parity w
   and the mutant for that wait is gone. A node of 256 is behind after 2.9 s instead of 6.
 - Only the set-up: the stretch test waits 10 ms instead of 100, because more timers end a stretch sooner. The slow uplink of `clearance.rs` passes
   link updates. `s5_adopted_branch…` blocks two peers, since one is no longer needed in time. `s4_recovered_node_casts_no_vote…` selects acks by
-  signer, since the node now forwards others'. The scripted peers of `catch_up` push under credit.
+  signer, since the node now forwards others'. The liar of `early_showing.rs` no longer reuses ack counters, since peers return its earlier acks. The scripted peers of `catch_up` push under credit.
