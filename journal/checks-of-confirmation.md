@@ -42,7 +42,7 @@ has. Its peers restart, and then another node loses its disk. Two of three such 
 2. The command in the warning lacked `--profile` and `--cursor`. The refusal of a publish did not say that the wait needs a peer or an operator.
 3. No test bounds how often a recovery needs an operator. The simulator settles at once whenever it has a liar, and the promise test never does.
 
-The first two are [fixed](early-showing.md#an-independent-test). The third stands.
+0050fe9 [fixes](early-showing.md#an-independent-test) the first two; it was read, but these runs were not repeated on it. The third stands.
 
 ## Overlapping commits
 
