@@ -12,6 +12,10 @@ Both are open at that commit. They are in `restore_tail_copies`, need a power lo
 | Unreadable copy | Ended commits are only in copies. The start's read of one fails with a temporary `EIO`, which `read_body` reports like a torn copy. The log ends early, and the start removes the copies. One file loses votes; one of each series loses an own batch. | `detect_read_failure` and `check_read_failures`, as in `read_spare` | `fail_reads_at` on a needed copy: the start fails, and succeeds completely once the fault is cleared |
 | Missing newest segment | A segment's first commit has an own batch, and ends with one copy, which proves only the previous segment synced. The mark is not written back, and that segment has no index file yet. The new segment is then missing, so its copy is skipped. The synced mark used to reveal this. | `mark_loss` if a copy's segment is neither sealed nor present. Its name is synced before any copy, so a power loss alone cannot cause that. | Removal as a third kind of damage in `s1_power_loss_and_damage_to_one_file_remove_no_own_batch_unnoticed` |
 
+Both were then reproduced, and fixed as proposed. `s1_copy_that_cannot_be_read_fails_the_start_and_loses_no_commit` and
+`s1_power_loss_and_a_missing_newest_segment_remove_no_own_batch_unnoticed` failed before the fixes. The price: a bad sector in any tail
+file fails the start, as one in the log does, until the operator starts the node with `--restored`.
+
 ## No defect found
 
 | Question | Reason |

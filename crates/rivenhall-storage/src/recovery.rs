@@ -14,9 +14,10 @@
 //! | 10 | Any other unreadable record: a torn tail, or the unused end of a spare | Truncate the segment there |
 //! | 11 | Readable records that are not proven synced | Write them again and sync |
 //! | 12 | A damaged uncertified batch of this node | `open_store` marks the loss; then case 5 |
-//! | 13 | Case 7, 9 or 12 after the device has failed a read | `ReadFailedAtStart`, unless the loss is marked already |
+//! | 13 | Case 7, 9, 12, 16 or an unreadable tail copy after the device has failed a read | `ReadFailedAtStart`, unless the loss is marked already |
 //! | 14 | Case 11 in a restored backup with a sync mark | Truncate the segment before them |
 //! | 15 | A tail copy of records that are not proven synced | First write it to its segment; then case 10 or 11 |
+//! | 16 | The segment of such a copy is missing | Mark the loss |
 
 use std::sync::Arc;
 
@@ -266,12 +267,16 @@ fn read_proven_index(directory: &Directory, salt: &Salt) -> Result<LogIndex> {
 fn restore_tail_copies(directory: &Directory, salt: Salt) -> Result<()> {
     let (files, proven_index) = (directory.list_files()?, read_proven_index(directory, &salt)?);
     for (range, content) in TailCopies::read_files(directory, &salt)? {
-        if range.last_index > proven_index
-            && !is_sealed(&files, range.segment_index)
-            && let Some(file) = directory.open_file(FileName::Segment(range.segment_index))?
-            // Otherwise a record before it is lost.
-            && range.offset <= file.get_size_bytes()?
-        {
+        if range.last_index <= proven_index || is_sealed(&files, range.segment_index) {
+            continue;
+        }
+        let name = FileName::Segment(range.segment_index);
+        // Case 16. A segment's name is durable before any copy of its records is written.
+        let Some(file) = directory.open_file(name)? else {
+            return mark_loss(directory, &format!("{name} is missing, but has a tail copy"));
+        };
+        // Otherwise a record before it is lost.
+        if range.offset <= file.get_size_bytes()? {
             file.write_at([&content[..]], range.offset)?;
         }
     }

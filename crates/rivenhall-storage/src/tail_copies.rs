@@ -13,6 +13,7 @@ use crate::directory::{Directory, FileName, NamedFile};
 use crate::envelope::{Envelope, PREFIX_BYTES};
 use crate::error::{Result, ignore_disk_full};
 use crate::identity::Salt;
+use crate::loss::check_read_failures;
 use crate::segment::{EncodedHeader, list_parts};
 
 const MAGIC: &[u8; 8] = b"RVNHTAIL";
@@ -112,8 +113,7 @@ impl TailCopies {
         let mut copies = Vec::new();
         for name in directory.list_files()? {
             if matches!(name, FileName::Tail(_))
-                && let Some(file) = directory.open_file(name)?
-                && let Some(mut body) = (Envelope { magic: MAGIC, salt }).read_body(&file, 0)?
+                && let Some(mut body) = read_body(directory, name, salt)?
                 && body.len() >= FIELD_BYTES
             {
                 let [synced_index, last_index, segment_index] =
@@ -247,4 +247,15 @@ impl TailCopies {
         let prefix = Envelope { magic: MAGIC, salt: &self.salt }.encode_prefix(body);
         file.write_at([&prefix, body, padding], 0).map(|()| (file, is_new))
     }
+}
+
+/// `None` if the copy is torn. One that the device fails to read may be a commit's only instance.
+fn read_body(directory: &Directory, name: FileName, salt: &Salt) -> Result<Option<Bytes>> {
+    let Some(file) = directory.open_file(name)? else { return Ok(None) };
+    let envelope = Envelope { magic: MAGIC, salt };
+    let (body, has_failed) = directory.detect_read_failure(|| envelope.read_body(&file, 0))?;
+    if body.is_none() && has_failed {
+        check_read_failures(directory)?;
+    }
+    Ok(body)
 }

@@ -55,6 +55,13 @@ fn run_with_power_losses(seed: u64, check: fn(&MemoryFileSystem, LogIndex, &mut 
     assert_eq!(writer.get_durable_index(), HISTORY.iter().flatten().last().unwrap().0);
 }
 
+fn assert_own_batches_or_recovery(disk: &MemoryFileSystem, durable_index: LogIndex, name: &str) {
+    let state = start_store(disk, false).unwrap().state;
+    let sent = HISTORY.iter().flatten().take(durable_index.0 as usize);
+    let sent_index = sent.filter(|(_, it)| is_own_batch(it)).map(|(index, _)| *index).max();
+    assert!(state.is_recovering() || Some(state.last_index()) >= sent_index, "{name}");
+}
+
 #[test]
 fn s1_power_loss_keeps_every_ended_commit_and_causes_no_recovery() {
     for seed in 0..12 {
@@ -81,10 +88,7 @@ fn s1_power_loss_and_damage_to_one_file_remove_no_own_batch_unnoticed() {
                 0 if size_bytes > 0 => disk.flip_bit(&name, 8 * offset).unwrap(),
                 _ => file.truncate(offset).unwrap(),
             }
-            let state = start_store(disk, false).unwrap().state;
-            let sent = HISTORY.iter().flatten().take(durable_index.0 as usize);
-            let sent_index = sent.filter(|(_, it)| is_own_batch(it)).map(|(index, _)| *index).max();
-            assert!(state.is_recovering() || Some(state.last_index()) >= sent_index, "{name}");
+            assert_own_batches_or_recovery(disk, durable_index, &name);
         });
     }
 }
@@ -186,5 +190,32 @@ fn s1_commit_that_has_ended_survives_a_failed_sync_of_the_segment() {
         }
         file_system.lose_power(|_| false);
         assert_eq!(start_store(&file_system, false).unwrap().state.last_index(), LogIndex(30));
+    }
+}
+
+#[test]
+fn s1_power_loss_and_a_missing_newest_segment_remove_no_own_batch_unnoticed() {
+    for seed in 0..12 {
+        run_with_power_losses(seed, |disk, durable_index, _| {
+            let name = list_files(disk, ".log").pop().unwrap();
+            disk.remove_file(&name).unwrap();
+            assert_own_batches_or_recovery(disk, durable_index, &name);
+        });
+    }
+}
+
+#[test]
+fn s1_copy_that_cannot_be_read_fails_the_start_and_loses_no_commit() {
+    for seed in 0..12 {
+        run_with_power_losses(seed, |disk, durable_index, _| {
+            let names = list_files(disk, ".tail");
+            names.iter().for_each(|name| disk.fail_reads_at(name, 0).unwrap());
+            let result = start_store(disk, false).map(drop);
+            assert!(matches!(result, Ok(()) | Err(StorageError::ReadFailedAtStart { .. })));
+            list_files(disk, ".tail").iter().for_each(|name| disk.clear_read_faults(name).unwrap());
+            let store = start_store(disk, false).unwrap();
+            assert!(store.state.last_index() >= durable_index);
+            store.assert_prefix();
+        });
     }
 }
