@@ -47,3 +47,8 @@ Four hashes per leaf save another 29% for 7 to 9% of a certificate. Eight would 
 That cache then [lost to cache misses](ack-cost.md), so every ack hashes its tips. Four hashes per leaf save the same time, which is 15% of the root.
 
 A header's digest as the leaf would need no cache. But an opening carries tips without their headers, so the leaf must cover the height and incarnation.
+
+## Changed tests
+
+An independent reading found the two changed error messages as strict as before, and one check weaker. A proof no longer shows its tip's status.
+So the simulator checks that a vote is not on a forked chain only for quorums that a node assembles, and no longer for certificates that it stores.

@@ -112,3 +112,43 @@ no clients and tolerates 12 faults, not 21. Its times exclude filling a block, o
 | 50,000/s | 60% missing | 628 / 2,302 | 3,210 / 28,131 | 641 / 2,090 | 5,126 / 28,701 | 6,299 / 11,680 |
 
 Its authors report a receipt p99 of 303 to 320 ms on 50 machines of 48 cores, without fsync.
+
+## With early showing, takeovers and overlapping commits, on one machine
+
+Commit f76ef0c against 5fc7d67, in three alternating runs on 32 cores that ran nothing else. All nodes share one disk. The hypervisor
+withheld 5, 0 and 106 CPU seconds from the runs of 5fc7d67, and 1, 537 and 92 from the others. No run had a violation.
+
+| Scenario | Figure | 5fc7d67 | f76ef0c | Goal |
+|---|---|---|---|---|
+| `slow-sync`, 1,000/s, 8 cores | Completion p50, ms | 283, 270, 286 | 99.8, 98.1, 99.8 | 100 |
+| | Completion p99, ms | 316, 301, 348 | 155, 146, 281 | |
+| | CPU per message and node, us | 67, 49, 59 | 116, 97, 111 | |
+| `filtered-subscriptions`, 8 cores | Completion p99, ms | 6,339; 6,256; 6,539 | 46, 446, 119 | 100 |
+| `local-throughput`, 8 cores | Messages/s | 134,600; 151,900; 87,100 | 114,400; 82,000; 86,300 | 1.7 times |
+| `idle-latency`, 8 cores | Completion p50, ms | 6.7, 5.5, 7.0 | 6.2, 11.6, 6.7 | |
+| `regions-32` | Completion p50, ms | 495, 477, 734 | **604, 758, 825** | |
+| | Completion p99, ms | 926, 625, 1,159 | **1,337; 1,141; 1,452** | 343 |
+
+**On that disk `regions-32` is worse than before,** also in the first pair, which had no steal. 10 to 13 cores were idle while they waited for
+the disk. Tail copies add up to three times the syncs once a sync takes 2 ms, which would feed itself on a disk that 32 nodes saturate. I did not
+test that by switching them off. `local-throughput` is 15% lower in the first pair, which is inside the spread.
+
+A second machine, with 4 cores waiting for its disk, gave the opposite result in two alternating runs:
+
+| `regions-32`, completion p50 / p99, ms | 5fc7d67 | f76ef0c |
+|---|---|---|
+| One shared disk | 505 / 657; 471 / 548 | 361 / 538; 351 / 495 |
+| tmpfs, not alternated | | 376 / 556; 350 / 399 |
+
+The last run, in which the hypervisor took 5.4 of the 32 cores:
+
+| Ms | Half | 90% | Last |
+|---|---|---|---|
+| Subscribers' p99; the floor is 275 | 367 | 391 | 393 |
+| Stored: p50 / p99 of 53 batches | 93 / 137 | 145 / 195 | 159 / 212 |
+| Acked | 104 / 149 | 154 / 211 | 171 / 219 |
+| Delivered | 222 / 273 | 265 / 313 | 278 / 318 |
+| Confirmed, which subscribers no longer wait for | 296 / 351 | 326 / 389 | 335 / 404 |
+
+The nodes computed on 9.3 cores, of which the log took 0.9, and the testbed on 2.5. So messages mostly waited for propagation and for
+the intervals. The table for 64 machines is still that of 5fc7d67.
