@@ -134,12 +134,16 @@ fn list_requests() -> impl Iterator<Item = PeerMessage> {
         PeerMessage::ShareExceeded(true),
         PeerMessage::RangeRequest(RangeRequest { id, is_shard_only: false }),
         PeerMessage::RangeRequest(RangeRequest { id, is_shard_only: true }),
-        PeerMessage::RelayRequest(RelayRequest::from(vec![FeedSelection {
-            signer: NodeId(2),
-            lanes: LaneSet::ALL,
-            stored_height: Height(0),
-            buffered: HeightMask::default(),
-        }])),
+        PeerMessage::Link(Box::new(LinkUpdate {
+            sequence: Some(7),
+            echo: Some(5),
+            load: NodeLoad::Congested,
+            quorum_round_trip_ms: Some(180),
+            batches: vec![(NodeId(1), Height(2))],
+            acks: vec![(NodeId(2), (Incarnation(0), 9))],
+            ack_requests: vec![NodeId(3)],
+            subscriptions: vec![(Feed { signer: NodeId(1), lane: Lane::Stripe(3) }, true)],
+        })),
         PeerMessage::NumberCheck(NumberCheck::Request {
             kind: rivenhall_protocol::CheckKind::Reserve,
             round,

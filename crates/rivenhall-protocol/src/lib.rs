@@ -79,7 +79,7 @@ pub use types::warning::{LimitKind, LimitUsage, Warning};
 pub use wire::codec::Encoded;
 pub use wire::compact_ack::{AckDecoder, AckEncoder};
 pub use wire::datagram::{Packet, split_block_frame};
-pub use wire::feed::{FeedSelection, Lane, LaneSet, RelayRequest};
+pub use wire::link::{AckVersion, Feed, Lane, LinkUpdate, NodeLoad};
 pub use wire::number_check::{CheckKind, CheckRound, NumberCheck};
 pub use wire::parity::{BlockDecoder, BlockLayout};
 pub use wire::probe::Probe;
@@ -89,6 +89,6 @@ pub use wire::snapshot_message::{
     Attestation, ChunkId, SnapshotMessage, SnapshotOffer, SnapshotPart,
 };
 pub use wire::{
-    Fetch, FetchKind, HeightMask, MAX_REQUESTS_PER_PEER, PeerMessage, UnverifiedMessage,
-    WIRE_VERSION, encode_ack, encode_batch, encode_certificate, encode_range, encode_shard,
+    Fetch, FetchKind, MAX_REQUESTS_PER_PEER, PeerMessage, UnverifiedMessage, WIRE_VERSION,
+    encode_ack, encode_batch, encode_certificate, encode_range, encode_shard,
 };

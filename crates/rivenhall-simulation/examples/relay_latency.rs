@@ -96,7 +96,7 @@ fn main() {
     let node_count = run.round_trips.len();
     println!(
         "second  p99 ms  max ms  backlog  writes/node  fetches  certificates  copies/node  \
-         batch copies  ack copies  sources replaced  leases  followers  congested"
+         batch copies  ack copies     announced pulls   feeds     behind  congested"
     );
     for ((second, traffic), max_backlog) in (0..).zip(traffic).zip(max_backlogs) {
         let completions = completions.iter().filter(|it| it.published_at.as_secs() == second);
@@ -112,9 +112,9 @@ fn main() {
             traffic.sent_body_bytes as f64 / (traffic.signed_batch_bytes * (node_count - 1)) as f64,
             traffic.cross_region_batch_bytes as f64 / traffic.signed_batch_bytes as f64,
             traffic.cross_region_ack_count as f64 / traffic.signed_ack_count as f64,
-            count_events(Counter::SourceReplaced),
-            count_events(Counter::LeaseRenewed),
-            count_events(Counter::FollowingStarted),
+            count_events(Counter::BatchesPulled),
+            count_events(Counter::FeedSubscribed),
+            count_events(Counter::FellBehind),
             count_events(Counter::Congested),
         );
     }

@@ -209,9 +209,7 @@ fn create_replica(committee: &Arc<Committee>, interval: Duration) -> Replica {
     for peer in committee.node_ids().skip(1) {
         let response = RecoveryMessage::Response { nonce: 0, statements: Arc::default() };
         replica.handle_connected(peer);
-        for message in [PeerMessage::Recovery(response), regions.create_relay_request(peer)] {
-            replica.handle_message(Duration::ZERO, peer, message);
-        }
+        replica.handle_message(Duration::ZERO, peer, PeerMessage::Recovery(response));
     }
     replica
 }

@@ -61,20 +61,6 @@ impl Regions {
     fn find_source(&self, signer: usize) -> usize {
         if signer < self.count() { signer } else { signer - signer % self.count() }
     }
-
-    /// With this request, `peer` subscribes to the feeds that node 0 sends or relays to it.
-    pub fn create_relay_request(&self, peer: NodeId) -> PeerMessage {
-        let is_local = peer.index().is_multiple_of(self.count());
-        let signer_count =
-            if is_local { self.count() } else { usize::from(peer.index() < self.count()) };
-        let select_feeds = |signer| FeedSelection {
-            signer: NodeId(signer),
-            lanes: LaneSet::ALL,
-            stored_height: Height(0),
-            buffered: Default::default(),
-        };
-        PeerMessage::RelayRequest(Vec::from_iter((0..).take(signer_count).map(select_feeds)).into())
-    }
 }
 
 enum SignedMessage {

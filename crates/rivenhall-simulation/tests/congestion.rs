@@ -137,9 +137,9 @@ fn assert_distant_followers_catch_up(seed: u64) {
     assert!(max_backlogs[27] < 50, "the backlog exceeds one second of the load");
 }
 
-/// Node 0 takes only the silent node's feeds from that region, and gets direct acks from its other node.
+/// The silent node is the partner of node 0.
 #[test]
-fn sources_stop_changing_beside_a_silent_node() {
+fn feeds_stop_changing_beside_a_silent_node() {
     let (regions, interval) = ([0, 1, 2, 0, 1, 2, 0], Duration::from_millis(40));
     let mut run = LatencyRun {
         duration: Duration::from_secs(6),
@@ -151,6 +151,6 @@ fn sources_stop_changing_beside_a_silent_node() {
     };
     run.coalition.members.insert(NodeId(1));
     run.coalition.behaviors.insert(Behavior::Silent, Duration::from_secs(1));
-    let count = run.measure_load().count_events(Counter::SourceReplaced, 5);
-    assert!(count == 0, "sources are still replaced, {count} times a second");
+    let count = run.measure_load().count_events(Counter::FeedSubscribed, 5);
+    assert!(count == 0, "feeds are still subscribed, {count} times a second");
 }

@@ -281,7 +281,6 @@ async fn main() -> Result<()> {
         // Bounded by the frames of `steps`, which are in memory already, and one pong per ping.
         let (writes, receiver) = mpsc::unbounded_channel();
         let peer = MockPeer { committee: committee.clone(), counters: counters.clone(), writes };
-        peer.send_message(regions.create_relay_request(config.node_id));
         tasks.spawn(peer.clone().serve_connection(config.clone(), receiver));
         peers.push(peer);
     }

@@ -12,7 +12,7 @@ use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, 
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge, Histogram};
 use prometheus_client::registry::Registry;
 use rivenhall_api::{MemberReport, StatusReport};
-use rivenhall_protocol::{DisseminationStatus, TrafficKind};
+use rivenhall_protocol::{DisseminationStatus, NodeLoad, TrafficKind};
 
 use crate::metrics::{BUCKET_BOUNDS_MS, Metrics};
 use crate::monitor::Sample;
@@ -134,15 +134,18 @@ impl Exposition {
     }
 
     fn encode_dissemination(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
-        let DisseminationStatus { is_following, overload_level, ref counters, ref traffic } =
-            self.sample.dissemination;
+        let DisseminationStatus { load, ref counters, ref traffic } = self.sample.dissemination;
         for (name, help, value) in [
             (
                 "following",
                 "Whether the node is too far behind for pushed batches",
-                is_following.into(),
+                (load == NodeLoad::Behind).into(),
             ),
-            ("overload_level", "How short of CPU or bandwidth the node is", overload_level.into()),
+            (
+                "congested",
+                "Whether the node is too short of CPU or bandwidth to relay",
+                (load == NodeLoad::Congested).into(),
+            ),
         ] {
             encode_value(encoder.encode_descriptor(name, help, None, Gauge)?, Gauge, value)?;
         }

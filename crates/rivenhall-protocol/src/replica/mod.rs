@@ -7,19 +7,19 @@
 
 mod broadcast;
 mod diagnosis;
-mod fetch;
+mod dissemination;
 mod freshness;
 mod outbox;
 mod peers;
 mod probes;
 mod publish;
 mod recovery;
-mod relay;
 mod retention;
 mod settings;
 mod snapshots;
 mod status;
 mod takeover;
+mod timing;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,19 +34,19 @@ use self::broadcast::pacer::Pacer;
 use self::broadcast::postponement::Postponement;
 use self::broadcast::tally::Tally;
 pub use self::diagnosis::{Blocker, MemberDiagnosis, ProducerProgress, format_nodes};
-use self::fetch::Fetcher;
+use self::dissemination::Disseminator;
 use self::freshness::FreshnessTracker;
 pub use self::freshness::{Freshness, Staleness};
 use self::outbox::Outbox;
 use self::peers::{Peers, Topology};
 use self::publish::batcher::Batcher;
 use self::recovery::Recovery;
-use self::relay::{Forwarder, Router};
 use self::retention::{Retention, holders};
 pub use self::settings::Settings;
 use self::snapshots::Snapshots;
 pub use self::status::{BufferUsage, StatusView};
 use self::takeover::{Demand, Takeovers};
+use self::timing::TimingConfig;
 use self::view::View;
 use crate::crypto::SigningKey;
 use crate::state::DurableState;
@@ -80,8 +80,7 @@ macro_rules! create_view {
     ($replica:expr, $now:expr) => {
         View {
             now: $now,
-            ack_interval: $replica.pacer.ack_interval(),
-            base_interval: $replica.pacer.base_interval(),
+            timing: &$replica.timing,
             state: &$replica.state,
             intake: &$replica.intake,
             tally: &$replica.tally,
@@ -102,10 +101,9 @@ pub struct Replica {
     postponement: Postponement,
     batcher: Batcher,
     acker: Acker,
-    fetcher: Fetcher,
+    disseminator: Disseminator,
+    timing: TimingConfig,
     report_fetcher: ReportFetcher,
-    router: Router,
-    forwarder: Forwarder,
     recovery: Recovery,
     takeovers: Takeovers,
     expiry_clock: ExpiryClock,
@@ -125,6 +123,7 @@ impl Replica {
         assert_eq!(key.public_key(), committee.public_key(state.node()), "wrong signing key");
         let (consumers, has_archive) = (settings.consumers.clone(), settings.has_archive);
         let topology = Topology::new(state.node(), committee, &settings.regions);
+        let pacer = Pacer::new(settings.clone(), committee.size());
         let mut replica = Self {
             key,
             expiry_clock: ExpiryClock::new(settings.unnamed_producer_lifetime),
@@ -135,12 +134,11 @@ impl Replica {
             batcher: Batcher::new(settings.max_queued_bytes, topology.has_relays(), nonce, &state),
             tally: Tally::new(committee),
             postponement: Postponement::default(),
-            router: Router::new(&topology),
-            pacer: Pacer::new(settings, committee.size()),
+            timing: TimingConfig::new(pacer.sustained_interval(), committee),
+            pacer,
             acker: Acker::default(),
-            fetcher: Fetcher::new(committee),
             report_fetcher: ReportFetcher::default(),
-            forwarder: Forwarder::new(topology),
+            disseminator: Disseminator::new(topology),
             recovery: Recovery::new(nonce),
             takeovers: Takeovers::new(nonce, &state),
             retention: Retention::default(),
@@ -197,7 +195,7 @@ impl Replica {
         if self.recovery.is_halted() {
             return;
         }
-        // A probe is no sign that the peer's feeds work (R6), and starts no scan.
+        // A probe starts no scan.
         if let PeerMessage::Probe(probe) = message {
             return self.freshness.prober.handle_probe(now, peer, probe);
         }
@@ -206,10 +204,24 @@ impl Replica {
             self.retention.producer_quota.handle_notice(peer, capacity_bytes);
             return self.update_producer_limit();
         }
-        self.fetcher.handle_message(now, &message, &self.tally);
+        if let PeerMessage::Link(update) = message {
+            self.peers[peer].load = update.load;
+            self.peers[peer].quorum_round_trip_ms = update.quorum_round_trip_ms;
+            self.peers.handle_message(now, peer);
+            return self.disseminator.handle_link_update(
+                peer,
+                &update,
+                create_view!(self, now),
+                outbox,
+            );
+        }
+        // An idle committee repeats its acks, which changes no claim.
+        if !matches!(message, PeerMessage::Ack(_)) {
+            self.disseminator.activate();
+        }
         self.snapshots.activate(now);
         self.freshness.handle_message(peer, &message, &self.tally);
-        self.fetcher.refetcher.handle_message(&message);
+        self.disseminator.refetcher.handle_message(&message);
         self.peers.handle_message(now, peer);
         match message {
             PeerMessage::Batch(batch)
@@ -232,15 +244,8 @@ impl Replica {
                     let capacity_bytes = outbox.space.get_capacity_bytes();
                     let order = &mut outbox.space.unsent_batch_order;
                     order.handle_peer_ack(capacity_bytes, &self.tally, state);
-                    self.forwarder.forward_ack(now, peer, &ack, outbox);
                 }
-                self.router.handle_ack(peer, &ack, is_new, create_view!(self, now));
-            }
-            PeerMessage::RelayRequest(request) => {
-                self.peers[peer].overload_level = request.overload_level;
-                self.peers[peer].quorum_round_trip_ms = request.quorum_round_trip_ms;
-                let Self { forwarder, intake, tally, .. } = self;
-                forwarder.handle_request(peer, request, intake, tally, state, outbox);
+                self.disseminator.handle_ack(peer, &ack, is_new, create_view!(self, now), outbox);
             }
             PeerMessage::Recovery(message) => {
                 // R2: a recovering peer signs no ack, and may have the only certificate of a batch.
@@ -257,7 +262,7 @@ impl Replica {
             PeerMessage::NumberCheck(check) => {
                 self.batcher.handle_check(now, peer, check, state, outbox)
             }
-            PeerMessage::Probe(_) | PeerMessage::DiskCapacity(_) => {}
+            PeerMessage::Probe(_) | PeerMessage::DiskCapacity(_) | PeerMessage::Link(_) => {}
             PeerMessage::LagReport { lag_ms } => {
                 self.pacer.throttle.handle_report(now, peer, Duration::from_millis(lag_ms.into()));
             }
@@ -286,13 +291,10 @@ impl Replica {
                 self.snapshots.handle_message(peer, &message, report, view, outbox);
             }
             PeerMessage::Fetch(request) => {
-                let max_batch_count = state.committee().max_pending_batches();
-                let chain = state.get_chain(request.chain);
-                let response = fetch::build_response(request, chain, max_batch_count);
-                outbox.push_output(Output::Send(peer, Outgoing::Response(response)));
+                self.disseminator.handle_fetch(peer, request, create_view!(self, now), outbox);
             }
             PeerMessage::FetchDone(request) => {
-                self.fetcher.handle_done(peer, request, create_view!(self, now), outbox);
+                self.disseminator.handle_fetch_done(peer, request, create_view!(self, now), outbox);
             }
             PeerMessage::RangeRequest(request) => {
                 outbox.push_output(Output::Send(peer, Outgoing::Range(request)));
@@ -301,7 +303,7 @@ impl Replica {
                 self.handle_fault(peer, "shard");
             }
             PeerMessage::RangeResponse(response) => {
-                self.fetcher.handle_range_response(peer, response, create_view!(self, now));
+                self.disseminator.handle_range_response(peer, response, create_view!(self, now));
             }
         }
     }
@@ -319,10 +321,8 @@ impl Replica {
         );
         let is_new =
             !was_held && self.intake.holds_height(header.sender, header.height, &self.state);
-        if is_new {
-            self.forwarder.forward_batch(peer, batch, &self.tally, &self.state, &mut self.outbox);
-        }
-        if self.router.handle_batch(peer, header, is_new, create_view!(self, now)) {
+        let view = create_view!(self, now);
+        if self.disseminator.handle_batch(peer, batch, is_new, view, &mut self.outbox) {
             self.peers.handle_pushed_batch(now, peer, header.body_bytes);
         }
     }
@@ -330,13 +330,11 @@ impl Replica {
     /// Resends what `peer` may have missed: the newest ack and the undelivered batches (B1). The
     /// peer fetches anything else.
     pub fn handle_connected(&mut self, peer: NodeId) {
-        self.peers[peer].is_connected = true;
+        (self.peers[peer].is_connected, self.peers[peer].load) = (true, Default::default());
         self.retention.producer_quota.handle_connected(peer, &mut self.outbox);
         self.update_producer_limit();
         self.freshness.handle_connected(peer);
-        self.router.handle_connected(peer);
-        self.forwarder.handle_connected(peer);
-        self.fetcher.activate();
+        self.disseminator.reset_peer(peer);
         let batches = self.state.own_chain().pending_batches().map(|it| Outgoing::Batch(it.index));
         let ack = self.tally.get_newest_ack(self.state.node()).cloned().map(PeerMessage::Ack);
         self.recovery.handle_connected(peer, &mut self.outbox);
@@ -349,7 +347,7 @@ impl Replica {
         self.peers[peer].is_connected = false;
         self.freshness.handle_disconnected(peer);
         self.batcher.handle_disconnected(peer);
-        self.forwarder.handle_disconnected(peer);
+        self.disseminator.reset_peer(peer);
         self.update_producer_limit();
     }
 
@@ -403,11 +401,11 @@ impl Replica {
                 self.declare_consumers(self.state.consumers().keys().cloned().collect());
                 // Its buffers may hold skipped heights, which nothing would remove.
                 self.intake = Intake::new(self.state.committee());
-                self.fetcher.activate();
+                self.disseminator.activate();
             }
             Answer::Rebuild(outcome) => {
                 outcome.liars.iter().for_each(|&liar| self.handle_fault(liar, "shard"));
-                self.fetcher.handle_rebuild_outcome(now, outcome, &mut self.outbox);
+                self.disseminator.handle_rebuild_outcome(now, outcome, &mut self.outbox);
             }
         }
     }
@@ -415,7 +413,6 @@ impl Replica {
     /// Reports that the records up to `index` are synced.
     pub fn handle_durable(&mut self, index: LogIndex) {
         self.outbox.handle_durable(index);
-        self.forwarder.handle_durable(index, &mut self.outbox);
     }
 
     /// D1: moves the expiry time of unnamed producers forward. An idle node needs this too.
@@ -465,7 +462,7 @@ impl Replica {
     /// Takes the result of an [`Output::Maintain`]. A driver also passes a report before the first
     /// input, because the disk budget applies from the first report on.
     pub fn handle_maintenance(&mut self, now: Duration, report: MaintenanceReport) {
-        self.fetcher.handle_maintenance(&report);
+        self.disseminator.handle_maintenance(&report);
         let Self { retention, peers, state, outbox, .. } = self;
         retention.handle_report(now, report, state, outbox);
         retention.producer_quota.handle_measurement(now, peers, state, outbox);
@@ -550,8 +547,8 @@ impl Replica {
             self.takeovers.handle_recovery(now, announcement);
         }
         self.advance_takeovers(now);
-        let lag = self.peers.input_delay() + self.fetcher.get_lag(now);
-        let is_following = self.fetcher.is_following();
+        let lag = self.peers.input_delay() + self.disseminator.get_lag();
+        let is_following = self.disseminator.is_behind();
         self.pacer.throttle.advance(now, lag, is_following, &self.state, &mut self.outbox);
         // This node's own ack may complete a quorum.
         while self.sign_batches_and_ack(now) {
@@ -564,9 +561,9 @@ impl Replica {
         self.snapshots.advance(&self.retention.report, create_view!(self, now), &mut self.outbox);
         self.snapshots.submit_queries(now, &mut self.recovery, &mut self.state, &mut self.outbox);
         self.advance_dissemination(now);
-        let Self { retention, recovery, snapshots, fetcher, tally, state, outbox, .. } = self;
+        let Self { retention, recovery, snapshots, disseminator, tally, state, outbox, .. } = self;
         let tables = (&*recovery, &*snapshots, &self.peers);
-        retention.request_maintenance(now, tables, fetcher, tally, state, outbox);
+        retention.request_maintenance(now, tables, disseminator, tally, state, outbox);
         self.freshness.prober.is_log_complete = self.recovery.can_sign();
         if self.recovery.can_sign() {
             self.freshness.prober.send_responses(&self.state, &mut self.outbox);
@@ -578,14 +575,12 @@ impl Replica {
         let acker = self.recovery.can_sign().then_some(self.acker.timeout);
         let timeouts = [
             self.timeout,
-            self.fetcher.get_timeout(self.pacer.base_interval()),
+            self.disseminator.get_timeout(),
             acker,
             self.report_fetcher.get_timeout(),
             self.pacer.throttle.get_timeout(),
             self.postponement.get_timeout(now),
             self.batcher.get_timeout(),
-            self.router.get_timeout(),
-            self.forwarder.get_timeout(),
             self.recovery.get_timeout(),
             self.takeovers.get_timeout(),
             self.retention.get_timeout(),
@@ -634,13 +629,13 @@ impl Replica {
     /// Returns whether any was stored.
     fn store_ranges(&mut self, now: Duration) -> bool {
         let initial_index = self.state.last_index();
-        for chain in Vec::from_iter(self.fetcher.ranges.list_chains()) {
+        for chain in Vec::from_iter(self.disseminator.ranges.list_chains()) {
             let mut last_index = None;
             // Outrunning maintenance would take the space that compaction works in.
             while last_index.replace(self.state.last_index()) < last_index
                 && !self.retention.is_awaiting_space(&self.outbox.space, &self.state)
                 && let Some(message) =
-                    self.fetcher.ranges.find_next_message(chain, &self.state, &mut self.outbox)
+                    self.disseminator.ranges.find_next_message(chain, &self.state, &mut self.outbox)
             {
                 self.handle_message(now, chain, message);
             }
@@ -650,21 +645,13 @@ impl Replica {
 
     fn advance_dissemination(&mut self, now: Duration) {
         let outbox = &mut self.outbox;
-        if self.fetcher.is_following() {
+        if self.disseminator.is_behind() {
             self.peers.handle_local_pause(now);
         }
-        let has_checked = self.peers.advance(now, self.pacer.ack_interval(), &self.tally, outbox);
-        let is_overloaded = self.peers[self.state.node()].overload_level > 0;
+        self.peers.advance(now, &self.timing, &self.tally, outbox);
+        let is_overloaded = self.disseminator.get_load() != Default::default();
         self.pacer.handle_remoteness(self.peers.remoteness.excess_ms, is_overloaded);
-        let view = create_view!(self, now);
-        if has_checked {
-            self.router.update_routes(view, outbox);
-        }
-        if let Some(peer) = self.fetcher.advance(view, outbox) {
-            self.router.handle_certificate_fetch(peer, view, outbox);
-        }
-        self.forwarder.advance(self.pacer.flush_interval(), view, outbox);
-        self.router.advance(self.fetcher.is_following(), view, outbox);
+        self.disseminator.advance(create_view!(self, now), outbox);
     }
 
     /// Returns whether it signed an opening or an ack.
@@ -693,7 +680,7 @@ impl Replica {
     /// How long a driver may leave inputs unread, to save wake-ups, if [`Self::poll_timeout`] is not
     /// earlier. `None` if it should read them at once.
     pub fn get_input_poll_interval(&self) -> Option<Duration> {
-        let is_behind = self.fetcher.is_following() || self.peers.is_congested();
+        let is_behind = self.disseminator.is_behind() || self.peers.is_congested();
         self.pacer.input_poll_interval().filter(|_| self.peers.topology.has_relays() && !is_behind)
     }
 

@@ -5,18 +5,19 @@
 //! has not signed can bypass it. Receipts first wait for their confirmation (B9).
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use super::broadcast::confirmation::Confirmations;
 use super::broadcast::delivery::WorkList;
-use super::broadcast::recent::RecentDeliveries;
 use super::retention::space::DiskSpace;
 use crate::state::DurableState;
 use crate::state::record::Record;
+use crate::types::ack::VerifiedAck;
+use crate::types::batch::VerifiedBatch;
 use crate::types::counters::Counters;
 use crate::types::ids::{LogIndex, NodeId};
 use crate::types::output::{Outgoing, Output};
 use crate::wire::PeerMessage;
-use crate::wire::feed::Lane;
 
 /// A third of a second at 100 MB/s, which rides out a slow sync.
 const MAX_UNSYNCED_BYTES: usize = 32 << 20;
@@ -28,14 +29,22 @@ const MAX_DEFERRED_BYTES: usize = 1 << 20;
 /// Bounds the answers to requests, which write no record, while the disk stalls.
 const MAX_HELD_OUTPUTS: usize = 8192;
 
+/// What this node has signed for all peers.
+#[derive(Clone, Debug)]
+pub(super) enum OwnMessage {
+    Batch(Arc<VerifiedBatch>, LogIndex),
+    Ack(Arc<VerifiedAck>),
+    RepeatedAck(Arc<VerifiedAck>),
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct Outbox {
     records: VecDeque<(LogIndex, Record)>,
     /// Each output with the index of the last record before it.
     outputs: VecDeque<(LogIndex, Output)>,
     immediate_outputs: VecDeque<Output>,
-    /// Batches and acks of this node, until the forwarder addresses them in the same step.
-    own_messages: VecDeque<(Lane, Outgoing)>,
+    /// Batches and acks of this node, until dissemination addresses them in the same step.
+    own_messages: VecDeque<OwnMessage>,
     durable_index: LogIndex,
     /// The size of each record above `durable_index`, and their sum.
     unsynced_sizes: VecDeque<usize>,
@@ -44,7 +53,6 @@ pub(super) struct Outbox {
     pub(super) space: DiskSpace,
     pub(super) work_list: WorkList,
     pub(super) confirmations: Confirmations,
-    pub(super) recent_deliveries: RecentDeliveries,
 }
 
 impl Outbox {
@@ -61,7 +69,6 @@ impl Outbox {
             space: DiskSpace::new(),
             work_list: WorkList::new(state.committee()),
             confirmations: Confirmations::new(state),
-            recent_deliveries: RecentDeliveries::new(state.committee().size()),
         }
     }
 
@@ -74,7 +81,6 @@ impl Outbox {
         }
         state.apply(&record);
         self.work_list.handle_record(&record, state.committee());
-        self.recent_deliveries.handle_record(&record, state);
         let size_bytes = record.estimate_size_bytes();
         self.unsynced_sizes.push_back(size_bytes);
         self.unsynced_bytes += size_bytes;
@@ -95,12 +101,11 @@ impl Outbox {
         self.outputs.push_back((last_index, output));
     }
 
-    /// Sends `outgoing` to the subscribers of this node's `lane`.
-    pub(super) fn push_own_message(&mut self, lane: Lane, outgoing: Outgoing) {
-        self.own_messages.push_back((lane, outgoing));
+    pub(super) fn push_own_message(&mut self, message: OwnMessage) {
+        self.own_messages.push_back(message);
     }
 
-    pub(super) fn poll_own_message(&mut self) -> Option<(Lane, Outgoing)> {
+    pub(super) fn poll_own_message(&mut self) -> Option<OwnMessage> {
         self.own_messages.pop_front()
     }
 

@@ -90,10 +90,9 @@ impl<'a> StatusView<'a> {
     }
 
     pub fn get_dissemination_status(self) -> DisseminationStatus {
-        let Replica { fetcher, peers, state, outbox, .. } = self.0;
+        let Replica { disseminator, outbox, .. } = self.0;
         DisseminationStatus {
-            is_following: fetcher.is_following(),
-            overload_level: peers[state.node()].overload_level,
+            load: disseminator.get_load(),
             counters: outbox.counters.clone(),
             traffic: self.0.traffic.clone(),
         }

@@ -53,8 +53,10 @@ pub enum PeerFault {
     Evidence,
     #[error("malformed fetch request: the height range is empty or starts at 0")]
     Fetch,
-    #[error("the signers of a relay request are not in ascending order")]
-    RelayRequest,
+    #[error(
+        "a list in a link update is too long, is not in ascending order or names an unknown lane"
+    )]
+    LinkUpdate,
     #[error("malformed datagram")]
     Datagram,
 }
@@ -76,7 +78,7 @@ impl PeerFault {
             Self::Range(_) => "range",
             Self::Evidence => "evidence",
             Self::Fetch => "fetch",
-            Self::RelayRequest => "relay_request",
+            Self::LinkUpdate => "link_update",
             Self::Datagram => "datagram",
         }
     }

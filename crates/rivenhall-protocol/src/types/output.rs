@@ -16,6 +16,7 @@ use crate::types::query::Query;
 use crate::types::range::RangeRequest;
 use crate::types::traffic::TrafficCounters;
 use crate::types::warning::{LimitUsage, Warning};
+use crate::wire::link::NodeLoad;
 use crate::wire::{Fetch, PeerMessage};
 
 #[derive(Clone, Debug)]
@@ -54,7 +55,7 @@ impl Outgoing {
 /// The answer to `request`, which storage turns into messages.
 ///
 /// - [`FetchKind::Batches`](crate::FetchKind): the delivered batches
-///   `request.first..=last_delivered` that it does not exclude, then the `undelivered` ones,
+///   `request.first..=last_delivered`, then the `undelivered` ones,
 ///   stopping once their bodies reach [`Self::MAX_BYTES`].
 /// - [`FetchKind::Certificate`](crate::FetchKind): one certificate with the headers of that
 ///   delivered range, continued by the proof of `last_delivered`.
@@ -254,8 +255,7 @@ pub struct Status {
 /// How this node gets its batches (R5, R6).
 #[derive(Clone, Debug)]
 pub struct DisseminationStatus {
-    pub is_following: bool,
-    pub overload_level: u8,
+    pub load: NodeLoad,
     pub counters: Counters,
     pub traffic: TrafficCounters,
 }

@@ -4,7 +4,7 @@
 pub(crate) mod codec;
 pub(crate) mod compact_ack;
 pub(crate) mod datagram;
-pub(crate) mod feed;
+pub(crate) mod link;
 pub(crate) mod number_check;
 pub(crate) mod parity;
 pub(crate) mod probe;
@@ -20,7 +20,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use self::codec::Encoded;
-use self::feed::RelayRequest;
+use self::link::LinkUpdate;
 use self::number_check::NumberCheck;
 use self::probe::Probe;
 use self::recovery_message::RecoveryMessage;
@@ -39,8 +39,8 @@ use crate::types::range::{Range, RangeId, RangeProof, RangeRequest, RangeRespons
 /// Peers compare this in their handshake. It rises with every change to a frame's encoding.
 pub const WIRE_VERSION: u32 = 5;
 
-/// How many requests for gaps and ranges a node has outstanding at one peer.
-pub const MAX_REQUESTS_PER_PEER: usize = 16;
+/// How many requests for batches, certificates and ranges a node has outstanding at one peer.
+pub const MAX_REQUESTS_PER_PEER: usize = 64;
 
 /// A message that has passed every check that needs no state.
 #[derive(Clone, Debug)]
@@ -67,7 +67,7 @@ pub enum PeerMessage {
     ShareExceeded(bool),
     /// D4: the sender's disk capacity in bytes, which limits the producers that it acks.
     DiskCapacity(u64),
-    RelayRequest(RelayRequest),
+    Link(Box<LinkUpdate>),
     NumberCheck(NumberCheck),
     Probe(Probe),
     /// C2: how far the sender and its subscribers are behind.
@@ -90,25 +90,6 @@ pub struct Fetch {
     pub chain: NodeId,
     pub first: Height,
     pub last: Height,
-    /// The batches in that range that the requester holds already.
-    pub excluded: HeightMask,
-}
-
-/// One bit for each of as many consecutive heights as a default window has.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HeightMask([u64; 4]);
-
-impl HeightMask {
-    pub(crate) const LENGTH: usize = 8 * size_of::<Self>();
-
-    /// Panics unless `offset` is below 256.
-    pub fn insert(&mut self, offset: usize) {
-        self.0[offset / 64] |= 1 << (offset % 64);
-    }
-
-    pub(crate) fn contains(&self, offset: usize) -> bool {
-        self.0.get(offset / 64).is_some_and(|word| word >> (offset % 64) & 1 == 1)
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -133,7 +114,7 @@ enum Frame<'a> {
     RangeAbsent(RangeId),
     Range(Cow<'a, RangeProof>),
     Shard(RangeId, NodeId, Cow<'a, [Digest]>, Option<Cow<'a, RangeProof>>),
-    RelayRequest(RelayRequest),
+    Link(Cow<'a, LinkUpdate>),
     NumberCheck(NumberCheck),
     ShareExceeded(bool),
     LagReport(u16),
@@ -189,7 +170,7 @@ impl PeerMessage {
             Self::ShareExceeded(is_exceeded) => Frame::ShareExceeded(*is_exceeded).encode(),
             Self::DiskCapacity(size_bytes) => Frame::DiskCapacity(*size_bytes).encode(),
             Self::Recovery(message) => Frame::Recovery(message.clone()).encode(),
-            Self::RelayRequest(request) => Frame::RelayRequest(request.clone()).encode(),
+            Self::Link(update) => Frame::Link(Cow::Borrowed(update)).encode(),
             Self::NumberCheck(check) => Frame::NumberCheck(check.clone()).encode(),
             Self::Probe(probe) => Frame::Probe(probe.clone()).encode(),
             Self::LagReport { lag_ms } => Frame::LagReport(*lag_ms).encode(),
@@ -264,9 +245,9 @@ impl PeerMessage {
                 message.validate(committee)?;
                 Self::Snapshot(Arc::new(message.into_owned()))
             }
-            Frame::RelayRequest(request) => {
-                request.validate(committee)?;
-                Self::RelayRequest(request)
+            Frame::Link(update) => {
+                update.validate(committee)?;
+                Self::Link(Box::new(update.into_owned()))
             }
             Frame::Fetch(fetch) => Self::Fetch(fetch.validate(committee)?),
             Frame::FetchDone(fetch) => Self::FetchDone(fetch.validate(committee)?),
@@ -312,16 +293,11 @@ impl PeerMessage {
 impl Fetch {
     /// Requests every height from `first` to `last`.
     pub fn new(kind: FetchKind, chain: NodeId, first: Height, last: Height) -> Self {
-        Self { kind, chain, first, last, excluded: HeightMask::default() }
+        Self { kind, chain, first, last }
     }
 
     pub(crate) fn list_heights(self) -> impl Iterator<Item = Height> {
-        (self.first.0..=self.last.0).map(Height).filter(move |&height| !self.is_excluded(height))
-    }
-
-    /// `height` must be in the requested range. A certificate cannot omit a header.
-    pub fn is_excluded(&self, height: Height) -> bool {
-        self.kind == FetchKind::Batches && self.excluded.contains(height.count_above(self.first))
+        (self.first.0..=self.last.0).map(Height)
     }
 
     fn validate(self, committee: &Committee) -> Result<Self, PeerFault> {

@@ -241,7 +241,7 @@ fn late_timeouts_stretch_the_ack_interval() {
             node.now = node.replica.poll_timeout() + Duration::from_millis(lateness_ms);
             node.advance_replica();
         }
-        node.run_for(Duration::from_millis(100));
+        node.run_for(Duration::from_millis(10));
         batches.iter().for_each(|batch| node.handle_frame(1, batch));
         node.run_for(Duration::from_micros(700));
         assert_eq!(node.get_acked_tip(1).height, Height(expected_height));

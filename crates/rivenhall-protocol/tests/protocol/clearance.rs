@@ -902,7 +902,8 @@ fn run_on_slow_uplink(clients: &mut [UnnamedClient], bytes_per_second: u32) -> D
             wait_time += STEP;
         }
         cluster.run_with_network(STEP, |source, destination, message| {
-            if source != 0 {
+            // R6: with timely link updates, node 0 keeps its credit and so fills the uplink.
+            if source != 0 || matches!(message, PeerMessage::Link(_)) {
                 return Some(MILLISECOND);
             }
             let idle_at = &mut idle_times[destination];

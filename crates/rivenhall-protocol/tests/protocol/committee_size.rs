@@ -75,19 +75,17 @@ fn starved_node_scans_for_gaps_as_often_as_before() {
 }
 
 #[test]
-fn r5_node_keeps_its_feeds_for_six_seconds_of_lag_at_256_nodes_or_long_intervals() {
-    for (node_count, ack_interval) in [(NODE_COUNT, None), (16, Some(Duration::from_millis(240)))] {
+fn r5_node_takes_pushes_for_fifty_intervals_of_lag() {
+    for (node_count, ack_interval) in [(NODE_COUNT, None), (16, Some(Duration::from_millis(58)))] {
         let fixture = Fixture::with_firms(node_count, 1);
         let mut node =
             Node::with_settings(&fixture, 0, Settings { ack_interval, ..Settings::default() });
         receive_progress(&mut node, &fixture, fixture.committee.max_faulty() + 1);
-        let is_following = [5, 2].map(|seconds| {
-            node.run_for(Duration::from_secs(seconds));
-            node.sent
-                .iter()
-                .any(|it| matches!(&it.1, PeerMessage::RelayRequest(it) if it.is_following))
+        let loads = [2700, 600].map(|duration_ms| {
+            node.run_for(Duration::from_millis(duration_ms));
+            node.replica.status_view().get_dissemination_status().load
         });
-        assert_eq!(is_following, [false, true]);
+        assert_eq!(loads, [NodeLoad::Normal, NodeLoad::Behind]);
     }
 }
 
@@ -100,13 +98,13 @@ fn r2_node_of_256_requests_certificates_for_half_a_core_and_starves_no_chain() {
         node.handle_frame(sender, &fixture.draft_first(sender).set_dependency(chain, 1).sign());
     }
     let mut counts = Vec::new();
-    while counts.len() < 4 {
+    while counts.len() < 3 {
         node.run_for(fixture.committee.scan_interval());
         let count = node.list_requests(FetchKind::Certificate).len();
-        counts.extend((count > 0).then_some(count));
+        counts.extend((count > *counts.last().unwrap_or(&0)).then_some(count));
     }
-    // The bucket holds 2 s, and a certificate takes 8.55 ms of it.
-    assert_eq!(counts[..2], [234, 250]);
+    // The bucket holds 2 s, and a certificate takes 8.55 ms of it. Scans are 174 ms apart.
+    assert_eq!(counts[..2], [234, 255]);
     let peers = node.list_requests(FetchKind::Certificate).into_iter().map(|(peer, _)| peer);
     assert_eq!(BTreeSet::from_iter(peers).len(), 255);
 }

@@ -151,8 +151,10 @@ fn show_and_lose_batch(fixture: &Fixture, holder: u16, [chain, fork]: [&[Batch];
 
 /// The liar's acks, without any delivery, let node 0 recover while node `holder` is away.
 fn recover_without_holder(fixture: &Fixture, cluster: &mut Cluster, holder: u16) {
-    for counter in 1..=20 {
+    for _ in 0..20 {
         run_nodes(cluster, 500 * MILLISECOND, |it| it != usize::from(holder));
+        // R6: peers return the liar's earlier acks, so the counter must rise across recoveries.
+        let counter = cluster.nodes[0].now.as_millis() as u64;
         let mut ack = fixture.sign_ack(LIAR, counter, &[], &[]);
         let incarnations = vec![(NodeId(0), cluster.nodes[0].get_member(0).incarnation)];
         fixture.edit_incarnations(&mut ack.statement, |it| *it = incarnations);

@@ -104,13 +104,17 @@ fn encodings_are_pinned() {
         ("fetch_done", PeerMessage::FetchDone(fetch)),
         ("attestation", PeerMessage::Snapshot(Arc::new(SnapshotMessage::Attestation(attestation)))),
         (
-            "relay_request",
-            PeerMessage::RelayRequest(RelayRequest::from(vec![FeedSelection {
-                signer: NodeId(1),
-                lanes: LaneSet::ALL,
-                stored_height: Height(2),
-                buffered: HeightMask::default(),
-            }])),
+            "link_update",
+            PeerMessage::Link(Box::new(LinkUpdate {
+                sequence: Some(7),
+                echo: Some(5),
+                load: NodeLoad::Congested,
+                quorum_round_trip_ms: Some(180),
+                batches: vec![(NodeId(1), Height(2))],
+                acks: vec![(NodeId(2), (Incarnation(0), 9))],
+                ack_requests: vec![NodeId(3)],
+                subscriptions: vec![(Feed { signer: NodeId(1), lane: Lane::Stripe(3) }, true)],
+            })),
         ),
     ];
     for (name, message) in create_signed_messages(&fixture).into_iter().chain(unsigned) {

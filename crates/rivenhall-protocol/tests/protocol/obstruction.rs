@@ -153,12 +153,12 @@ fn s4_shorter_branch_that_fills_the_window_is_exposed() {
     assert!(cluster.nodes[0].get_member(LIAR.into()).has_equivocated);
 }
 
-/// The adopted branch needs the vote of node 5, which stores another one and has acked neither.
+/// The adopted branch needs the vote of node 4 or 5, which store another one and have acked neither.
 #[test]
 fn s5_adopted_branch_that_a_peer_cannot_store_is_exposed() {
     let (fixture, branch) = create_undeliverable_branch();
     let mut cluster = Cluster::new(&fixture);
-    cluster.nodes[5].receive_batches(&branch);
+    cluster.nodes[4..6].iter_mut().for_each(|node| node.receive_batches(&branch));
     cluster.nodes[0].restore_disk(0, true);
     cluster.nodes[0].receive_batches(&fixture.create_chain(LIAR, 5, "a"));
     assert_recovery_ends(&mut cluster, |_, _| {});

@@ -338,7 +338,9 @@ fn s4_recovered_node_casts_no_vote_against_a_forgotten_ack() {
         cluster.run_with_links(100 * MILLISECOND, is_linked);
     });
     cluster.run_with_network(10 * SECOND, |source, destination, message| {
-        if let (0, PeerMessage::Ack(ack)) = (source, message) {
+        if let PeerMessage::Ack(ack) = message
+            && ack.signer() == NodeId(0)
+        {
             assert!(!ack.get_entry(NodeId(3)).is_vote());
         }
         is_linked(source, destination).then_some(MILLISECOND)

@@ -82,10 +82,10 @@ impl Load {
         observations
     }
 
-    fn assert_delivered_without_fetches(&self, observations: &Observations, nodes: &[usize]) {
+    fn assert_delivered_without_repair(&self, observations: &Observations, nodes: &[usize]) {
         let sequences = self.cluster.list_sequences(0);
         assert!(nodes.iter().all(|&node| sequences[node] == self.message_count), "{sequences:?}");
-        assert_eq!(observations.fetch_links, []);
+        assert!(!observations.fetch_links.iter().any(is_cross_region), "{observations:?}");
     }
 }
 
@@ -93,7 +93,7 @@ impl Load {
 fn r6_small_batches_enter_a_region_once_at_the_rank_of_their_sender() {
     let mut load = Load::new(1);
     let observations = load.publish_batches(8, |_, _| false);
-    load.assert_delivered_without_fetches(&observations, &[0, 1, 2, 3, 4, 5]);
+    load.assert_delivered_without_repair(&observations, &[0, 1, 2, 3, 4, 5]);
     assert_eq!(observations.batch_links.len(), 8 * 5);
     assert_eq!(observations.list_cross_region_links(), [(0, 3)].into());
 }
@@ -102,7 +102,7 @@ fn r6_small_batches_enter_a_region_once_at_the_rank_of_their_sender() {
 fn r6_large_batches_are_striped_over_all_ranks() {
     let mut load = Load::new(STRIPED_BYTES);
     let observations = load.publish_batches(8, |_, _| false);
-    load.assert_delivered_without_fetches(&observations, &[0, 1, 2, 3, 4, 5]);
+    load.assert_delivered_without_repair(&observations, &[0, 1, 2, 3, 4, 5]);
     assert_eq!(observations.batch_links.len(), 8 * 5);
     assert_eq!(observations.list_cross_region_links(), [(0, 3), (1, 4), (2, 5)].into());
 }
@@ -113,49 +113,16 @@ fn r6_silent_relay_is_skipped_until_it_has_caught_up() {
         let mut load = Load::new(STRIPED_BYTES);
         let is_dropped =
             |link: Link, _: &PeerMessage| link.0 == silent_node || link.1 == silent_node;
-        load.publish_batches(20, is_dropped);
+        // Each of the 8 stripes needs 3 duplicates to end the subscription that has bridged the failure.
+        load.publish_batches(40, is_dropped);
         let during_outage = load.publish_batches(8, is_dropped);
-        load.assert_delivered_without_fetches(&during_outage, &other_nodes);
+        load.assert_delivered_without_repair(&during_outage, &other_nodes);
         assert_eq!(during_outage.batch_links.len(), 8 * 4);
 
         load.publish_batches(100, |_, _| false);
         let after_outage = load.publish_batches(8, |_, _| false);
         assert_eq!(after_outage.list_cross_region_links(), [(0, 3), (1, 4), (2, 5)].into());
     }
-}
-
-/// The first relay of the second region receives nothing for `outage_count` batches, twice.
-fn assert_second_backoff_is_longer(
-    mut load: Load,
-    relay: usize,
-    outage_count: u64,
-    return_count: u64,
-) {
-    let is_relaying_after = |load: &mut Load, batch_count| {
-        load.publish_batches(batch_count, |_, _| false);
-        load.publish_batches(1, |_, _| false).batch_links.contains(&(relay, relay + 1))
-    };
-    for is_first_failure in [true, false] {
-        load.publish_batches(outage_count, |link, _| link.1 == relay);
-        assert_eq!(is_relaying_after(&mut load, return_count), is_first_failure);
-    }
-    assert!(is_relaying_after(&mut load, 160));
-}
-
-/// The acks of `f + 1` nodes reach the second region through other relays, and prove the gap.
-#[test]
-fn r6_relay_that_fails_again_returns_later_after_a_proven_gap() {
-    let mut load = Load::with_region_sizes([4, 5]);
-    for node in &mut load.cluster.nodes {
-        (0..9).for_each(|peer| node.replica.handle_round_trip(NodeId(peer), 20 * MILLISECOND));
-    }
-    assert_second_backoff_is_longer(load, 4, 20, 80);
-}
-
-/// R1: the acks of only `f` nodes reach the second region.
-#[test]
-fn r6_relay_that_fails_again_returns_later() {
-    assert_second_backoff_is_longer(Load::with_region_sizes([3, 5]), 3, 20, 80);
 }
 
 /// Node 3 acks only its own batch, which node 2 does not get. Node 0 needs the acks of node 2.
@@ -182,7 +149,7 @@ fn r6_batch_that_a_lagging_peer_certifies_is_postponed_for_a_bounded_time() {
 }
 
 #[test]
-fn r6_relay_that_omits_batches_delays_nothing_once_a_lease_covers_it() {
+fn r6_relay_that_omits_batches_delays_nothing_once_a_subscription_covers_it() {
     let mut load = Load::new(1);
     let is_dropped = |(source, _): Link, message: &PeerMessage| {
         source == 3 && matches!(message, PeerMessage::Batch(it) if it.header().height.0 % 2 == 0)
@@ -191,21 +158,10 @@ fn r6_relay_that_omits_batches_delays_nothing_once_a_lease_covers_it() {
     let mut is_still_source = false;
     for _ in 0..80 {
         let observations = load.publish_batches(1, is_dropped);
-        load.assert_delivered_without_fetches(&observations, &[4, 5]);
+        load.assert_delivered_without_repair(&observations, &[4, 5]);
         is_still_source |= observations.batch_links.contains(&(3, 4));
     }
     assert!(is_still_source);
-}
-
-#[test]
-fn r6_direct_ack_starts_no_lease() {
-    let direct_count = std::cell::Cell::new(0);
-    Load::new(1).publish_batches(60, |link, message| {
-        let is_ack = matches!(message, PeerMessage::Ack(ack) if ack.signer() == NodeId(0));
-        direct_count.update(|count| count + usize::from(is_ack && link == (0, 4)));
-        is_ack && link == (3, 4)
-    });
-    assert_eq!(direct_count.get(), 3, "expected one direct ack per second");
 }
 
 #[test]
@@ -241,7 +197,7 @@ fn assert_no_batches_while_behind(
 
     load.cluster.run_for(20 * SECOND);
     let observations = load.publish_batches(4, |_, _| false);
-    load.assert_delivered_without_fetches(&observations, &[3]);
+    load.assert_delivered_without_repair(&observations, &[3]);
 }
 
 #[test]
@@ -249,9 +205,9 @@ fn r6_node_requests_no_new_batches_while_it_is_far_behind_a_proven_height() {
     assert_no_batches_while_behind(2, 10, |_| ());
 }
 
-/// The reorder buffer has space for the 40 batches, so their 2 s of lag make node 3 a follower.
+/// The reorder buffer has space for the 40 batches, so their 2 s of lag put node 3 behind.
 #[test]
-fn r6_follower_gets_acks_at_a_low_rate() {
+fn r6_node_that_is_behind_gets_acks_at_a_low_rate() {
     assert_no_batches_while_behind(32, 40, |load| {
         load.publish_batches(50, is_request);
         let ack_count = std::cell::Cell::new(0);
@@ -264,42 +220,25 @@ fn r6_follower_gets_acks_at_a_low_rate() {
             });
             is_request(link, message)
         });
-        assert_eq!(
-            ack_count.get(),
-            15,
-            "expected one direct and four follower's acks per peer and second"
-        );
+        assert!((9..=13).contains(&ack_count.get()), "expected 3 to 4 acks per peer and second");
     });
 }
 
 #[test]
-fn r6_at_most_a_quarter_of_a_region_is_excluded_from_relaying() {
-    assert_one_relay_is_excluded(&mut Load::with_region_sizes([4, 4]).cluster.nodes[0]);
-}
-
-#[test]
-fn r6_failed_relays_do_not_prevent_the_exclusion_of_an_overloaded_one() {
-    let node = &mut Load::with_region_sizes([6, 6]).cluster.nodes[0];
-    (4..6).for_each(|peer| node.replica.handle_disconnected(NodeId(peer)));
-    assert_one_relay_is_excluded(node);
-}
-
-fn assert_one_relay_is_excluded(node: &mut Node) {
-    for (peer, overload_level) in [(1, 2), (2, 4), (3, 2)] {
-        let request = RelayRequest { overload_level, ..Vec::new().into() };
-        node.handle_frame(peer, &PeerMessage::RelayRequest(request));
+fn r6_congested_entry_is_skipped_unless_its_whole_region_is() {
+    for (congested_peers, expected_entry) in [(3..3, 3), (3..4, 5), (3..6, 3)] {
+        let node = &mut Node::with_settings(&Fixture::with_firms(6, 1), 0, create_settings());
+        node.run_for(SECOND);
+        node.queue_messages(1, &[create_message("p", 1, "a")], Cursor::default());
+        for peer in congested_peers.map(NodeId) {
+            let update = LinkUpdate { load: NodeLoad::Congested, ..LinkUpdate::default() };
+            node.replica.handle_message(node.now, peer, PeerMessage::Link(Box::new(update)));
+        }
+        node.advance_replica();
+        let peers =
+            node.filter_sent(|peer, it| peer.filter(|_| matches!(it, PeerMessage::Batch(_))));
+        assert_eq!(peers, [expected_entry, 1, 2]);
     }
-    node.run_for(15 * SECOND);
-    let is_relay = |peer| {
-        let last_request = node.sent.iter().rev().find_map(|sent| match sent {
-            (Some(recipient), PeerMessage::RelayRequest(request)) if *recipient == peer => {
-                Some(request)
-            }
-            _ => None,
-        });
-        last_request.unwrap().selections.iter().any(|selection| selection.signer != peer)
-    };
-    assert_eq!([1, 2, 3].map(NodeId).map(is_relay), [true, false, true]);
 }
 
 fn take_sent_batches(node: &mut Node) -> Vec<(Height, u32)> {
@@ -310,47 +249,71 @@ fn take_sent_batches(node: &mut Node) -> Vec<(Height, u32)> {
     node.sent.drain(..).filter_map(describe_batch).collect()
 }
 
+/// Node 3 is the entry for node 0.
 #[test]
-fn r5_feeds_restart_with_delivered_batches_once_and_only_for_a_follower() {
-    let fixture = Fixture::new();
-    let node = &mut Node::new(&fixture, 0);
-    node.receive_certified_batches(&fixture.create_chain(1, 3, "a"));
-    let (signer, lanes) = (NodeId(1), LaneSet::BATCHES);
-    let selection =
-        FeedSelection { signer, lanes, stored_height: Height(1), buffered: HeightMask::default() };
-    let missing = [(Height(2), 1), (Height(3), 1)];
-    for (is_following, expected) in [(false, &[][..]), (true, &missing), (true, &[])] {
-        for request in [RelayRequest { is_following, ..Vec::new().into() }, vec![selection].into()]
-        {
-            node.handle_frame(2, &PeerMessage::RelayRequest(request));
-        }
+fn r6_entry_pushes_each_batch_once_without_waiting_for_parent_or_disk() {
+    let fixture = Fixture::with_firms(6, 1);
+    let batches = fixture.create_chain(0, 5, "a");
+    let node = &mut Node::with_settings(&fixture, 3, create_settings());
+    node.is_disk_stalled = true;
+    for index in [4, 4, 2, 2] {
+        node.receive_frame(0, &batches[index]);
+    }
+    assert_eq!(take_sent_batches(node), [5, 5, 3, 3].map(|height| (Height(height), 1)));
+}
+
+/// Otherwise a liar could make every node of a region push its batches to all the others.
+#[test]
+fn r6_other_nodes_only_announce_a_batch_and_serve_it_once_from_memory() {
+    let fixture = Fixture::with_firms(6, 1);
+    let node = &mut Node::with_settings(&fixture, 4, create_settings());
+    node.receive_frame(0, &fixture.create_chain(0, 2, "a")[1]);
+    assert_eq!(take_sent_batches(node), []);
+    let announced = node.link_updates.iter().filter(|it| it.1.batches == [(NodeId(0), Height(2))]);
+    assert_eq!(BTreeSet::from_iter(announced.map(|it| it.0)), [3, 5].into());
+    let request =
+        PeerMessage::Fetch(Fetch::new(FetchKind::Batches, NodeId(0), Height(2), Height(2)));
+    for expected in [&[(Height(2), 1)][..], &[]] {
+        node.receive_frame(5, &request);
         assert_eq!(take_sent_batches(node), expected);
     }
 }
 
 #[test]
-fn r6_relay_replays_and_forwards_each_batch_once_without_waiting_for_parent_or_disk() {
-    let fixture = Fixture::new();
-    let (node, batches) = (&mut Node::new(&fixture, 0), fixture.create_chain(1, 5, "a"));
-    for index in [0, 1, 3] {
-        node.handle_frame(1, &batches[index]);
+fn r6_neighbor_that_announces_and_never_serves_costs_one_timeout() {
+    let fixture = Fixture::with_firms(6, 1);
+    let node = &mut Node::with_settings(&fixture, 4, create_settings());
+    [3, 5].into_iter().for_each(|peer| node.replica.handle_round_trip(NodeId(peer), MILLISECOND));
+    for (height, batch) in (1..).zip(fixture.create_chain(0, 3, "a")) {
+        let update =
+            LinkUpdate { batches: vec![(NodeId(0), Height(height))], ..Default::default() };
+        [3, 5].into_iter().for_each(|peer| {
+            node.receive_frame(peer, &PeerMessage::Link(Box::new(update.clone())))
+        });
+        node.run_for(60 * MILLISECOND * u32::from(height == 1));
+        node.handle_frame(5, &batch);
+        let request = Fetch::new(FetchKind::Batches, NodeId(0), Height(height), Height(height));
+        node.receive_frame(5, &PeerMessage::FetchDone(request));
     }
-    let selection = FeedSelection {
-        signer: NodeId(1),
-        lanes: LaneSet::BATCHES,
-        stored_height: Height(1),
-        buffered: HeightMask::default(),
-    };
-    for selections in [vec![selection], vec![], vec![selection]] {
-        node.handle_frame(2, &PeerMessage::RelayRequest(RelayRequest::from(selections)));
-    }
-    assert_eq!(take_sent_batches(node), [(Height(2), 1), (Height(4), 1)]);
+    let expected = [(3, 1..=1), (5, 1..=1), (5, 2..=2), (5, 3..=3)];
+    assert_eq!(node.list_requests(FetchKind::Batches), expected);
+}
 
-    node.is_disk_stalled = true;
-    for index in [4, 4, 2, 2] {
-        node.handle_frame(1, &batches[index]);
+/// Nodes 6 and 1 are the only neighbor and the partner of node 7.
+#[test]
+fn r6_node_whose_links_are_all_faulty_delivers_through_the_rotating_link() {
+    let mut load = Load::with_region_sizes([6, 2]);
+    let is_dropped = |link: Link, message: &PeerMessage| {
+        matches!(link, (1 | 6, 7))
+            && matches!(
+                message,
+                PeerMessage::Batch(_) | PeerMessage::Ack(_) | PeerMessage::FetchDone(_)
+            )
+    };
+    for _ in 0..20 {
+        load.publish_batches(4, is_dropped);
+        assert!(load.cluster.list_sequences(0)[7] + 30 >= load.message_count);
     }
-    assert_eq!(take_sent_batches(node), [(Height(5), 1), (Height(3), 1)]);
 }
 
 #[test]

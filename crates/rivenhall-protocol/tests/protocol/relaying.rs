@@ -14,8 +14,7 @@ struct Observations {
     max_lag: u64,
     fetch_count: usize,
     relayed_batch_count: usize,
-    /// What node 0 has requested from other peers than the signer.
-    relay_requests: Vec<(NodeId, LaneSet)>,
+    subscription_count: usize,
 }
 
 /// Node 3 publishes every 20 ms. `get_delay` replaces the delay of the frames for node 0, given
@@ -34,10 +33,9 @@ fn run_load(
         cluster.run_with_network(2 * DELAY, |source, destination, message| {
             match (source, message) {
                 (0, PeerMessage::Fetch(_)) => observations.fetch_count += 1,
-                (0, PeerMessage::RelayRequest(it)) => {
-                    let relayed =
-                        it.selections.iter().filter(|it| it.signer.index() != destination);
-                    observations.relay_requests.extend(relayed.map(|it| (it.signer, it.lanes)));
+                (0, PeerMessage::Link(update)) => {
+                    observations.subscription_count +=
+                        update.subscriptions.iter().filter(|it| it.1).count();
                 }
                 (1 | 2, PeerMessage::Batch(_)) => observations.relayed_batch_count += 1,
                 _ => {}
@@ -100,7 +98,7 @@ fn r6_relay_that_forwards_late_is_replaced() {
 }
 
 #[test]
-fn r6_peer_that_answers_fetches_and_ignores_its_lease_is_replaced() {
+fn r6_peer_that_answers_fetches_and_ignores_its_subscription_is_replaced() {
     for liar in [1, 2] {
         let cluster = &mut Cluster::new(&Fixture::new());
         let mut last_fetch_number = 0;
@@ -109,7 +107,11 @@ fn r6_peer_that_answers_fetches_and_ignores_its_lease_is_replaced() {
             cluster.run_with_network(2 * DELAY, |source, destination, message| {
                 match (source, destination, message) {
                     (3, 0, _) => return None,
-                    (0, _, PeerMessage::RelayRequest(_)) if destination == liar => return None,
+                    (0, _, PeerMessage::Link(it))
+                        if destination == liar && !it.subscriptions.is_empty() =>
+                    {
+                        return None;
+                    }
                     (0, _, PeerMessage::Fetch(_)) => last_fetch_number = number,
                     _ => {}
                 }
@@ -133,7 +135,7 @@ fn r6_chain_that_is_queued_for_this_node_is_not_requested_again() {
 }
 
 #[test]
-fn r6_lease_ends_when_this_node_is_congested() {
+fn r6_subscription_ends_when_this_node_is_congested() {
     let (cluster, payload) = (&mut Cluster::new(&Fixture::new()), "x".repeat(500_000));
     run_load(cluster, 1..=50, &payload, delay_sender(Some(20 * DELAY)));
     let first = run_load(cluster, 51..=70, &payload, delay_sender(Some(20 * DELAY)));
@@ -141,11 +143,11 @@ fn r6_lease_ends_when_this_node_is_congested() {
     (1..4).for_each(|peer| cluster.nodes[0].replica.handle_queue_delay(NodeId(peer), 5 * DELAY));
     run_load(cluster, 71..=110, &payload, delay_sender(Some(20 * DELAY)));
     let later = run_load(cluster, 111..=150, &payload, delay_sender(Some(20 * DELAY)));
-    assert!(later.relayed_batch_count == 0 && later.relay_requests.is_empty(), "{later:?}");
+    assert!(later.relayed_batch_count == 0 && later.subscription_count == 0, "{later:?}");
 }
 
 #[test]
-fn r6_lease_for_the_only_copy_outlasts_a_pause_in_the_feed() {
+fn r6_subscription_for_the_only_copy_outlasts_a_pause_in_the_feed() {
     let cluster = &mut Cluster::new(&Fixture::new());
     run_load(cluster, 1..=50, "a", delay_sender(None));
     cluster.run_with_links(10 * SECOND, |source, destination| (source, destination) != (3, 0));
@@ -153,33 +155,41 @@ fn r6_lease_for_the_only_copy_outlasts_a_pause_in_the_feed() {
     assert!(resumed.max_lag <= 1 && resumed.fetch_count == 0, "{resumed:?}");
 }
 
+fn create_subscription(feeds: &[Feed], is_subscribed: bool) -> PeerMessage {
+    let subscriptions = feeds.iter().map(|&feed| (feed, is_subscribed)).collect();
+    PeerMessage::Link(Box::new(LinkUpdate { subscriptions, ..LinkUpdate::default() }))
+}
+
 #[test]
-fn r6_relay_forwards_new_acks_at_a_limited_rate_until_the_subscription_ends() {
+fn r6_relay_forwards_one_new_ack_per_tick_until_the_subscription_ends() {
     let fixture = Fixture::new();
     let mut node = Node::new(&fixture, 0);
-    let count_forwarded = |node: &mut Node, counters: RangeInclusive<u64>| {
+    let list_forwarded = |node: &mut Node, counters: RangeInclusive<u64>| {
         node.run_for(400 * MILLISECOND);
         node.sent.clear();
         counters.for_each(|counter| node.handle_frame(1, &fixture.sign_ack(1, counter, &[], &[])));
-        node.sent.iter().filter(|(peer, _)| *peer == Some(NodeId(2))).count()
+        node.run_for(MILLISECOND);
+        node.filter_sent(|peer, message| match message {
+            PeerMessage::Ack(ack) if peer == Some(2) => Some(ack.statement.counter),
+            _ => None,
+        })
     };
-    let selection = FeedSelection {
-        signer: NodeId(1),
-        lanes: LaneSet::ACKS,
-        stored_height: Height(0),
-        buffered: HeightMask::default(),
-    };
-    let create_request = |selections| PeerMessage::RelayRequest(RelayRequest::from(selections));
-    node.handle_frame(2, &create_request(vec![selection]));
-    let counts = [1..=3, 1..=3, 4..=200].map(|it| count_forwarded(&mut node, it));
-    assert_eq!(counts, [3, 0, 64]);
-    node.handle_frame(2, &create_request(vec![]));
-    assert_eq!(count_forwarded(&mut node, 201..=203), 0);
+    let feed = Feed { signer: NodeId(1), lane: Lane::Acks };
+    node.handle_frame(2, &create_subscription(&[feed], true));
+    let counters = [1..=3, 1..=3, 4..=200].map(|it| list_forwarded(&mut node, it));
+    assert_eq!(counters, [vec![1, 3], vec![], vec![4, 200]]);
+    node.handle_frame(2, &create_subscription(&[feed], false));
+    assert!(list_forwarded(&mut node, 201..=203).is_empty());
+}
 
-    let find_fault = |selections| create_request(selections).decode_frame(&fixture).err();
-    let unknown = FeedSelection { signer: NodeId(4), ..selection };
-    assert_eq!(find_fault(vec![unknown]), Some(PeerFault::UnknownNode(NodeId(4))));
-    assert_eq!(find_fault(vec![selection; 2]), Some(PeerFault::RelayRequest));
+#[test]
+fn r6_link_update_with_an_unknown_or_repeated_entry_is_rejected() {
+    let (fixture, feed) = (Fixture::new(), Feed { signer: NodeId(1), lane: Lane::Acks });
+    let find_fault = |feeds: &[Feed]| create_subscription(feeds, true).decode_frame(&fixture).err();
+    let unknown = Feed { signer: NodeId(4), ..feed };
+    assert_eq!(find_fault(&[unknown]), Some(PeerFault::UnknownNode(NodeId(4))));
+    assert_eq!(find_fault(&[feed; 2]), Some(PeerFault::LinkUpdate));
+    assert_eq!(find_fault(&[Feed { lane: Lane::Stripe(8), ..feed }]), Some(PeerFault::LinkUpdate));
 }
 
 #[test]

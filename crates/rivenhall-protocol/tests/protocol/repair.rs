@@ -53,13 +53,13 @@ fn r1_fetch_returns_only_the_batches_that_the_requester_lacks() {
 }
 
 #[test]
-fn r1_batch_acked_by_one_peer_is_fetched_after_a_long_timeout() {
+fn r1_batch_acked_by_one_peer_is_fetched_after_the_repair_delay() {
     let fixture = Fixture::new();
     let mut node = create_node(&fixture);
     node.receive_acks([2], &fixture.draft_first(1).sign());
-    node.run_for(500 * MILLISECOND);
+    node.run_for(35 * MILLISECOND);
     assert_eq!(node.list_requests(Batches), []);
-    node.run_for(SECOND);
+    node.run_for(35 * MILLISECOND);
     assert_eq!(node.list_requests(Batches), [(2, 1..=1)]);
 }
 

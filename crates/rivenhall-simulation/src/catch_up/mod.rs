@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use rivenhall_protocol::{
     Answer, Counter, DiskUsage, DurableState, MaintenanceReport, NodeId, Outgoing, Output,
-    PeerMessage, Query, RangeResponse, RelayRequest, Replica, Settings,
+    PeerMessage, Query, RangeResponse, Replica, Settings,
 };
 
 use self::peers::ScriptedPeers;
@@ -133,10 +133,6 @@ impl CatchUpRun {
             replica.handle_connected(peer);
             replica.handle_round_trip(peer, self.get_round_trip(OWN_NODE, peer));
         }
-        for &peer in &self.overloaded_peers {
-            let request = RelayRequest { overload_level: 2, ..Vec::new().into() };
-            replica.handle_message(Duration::ZERO, peer, PeerMessage::RelayRequest(request));
-        }
         replica
     }
 }
@@ -221,7 +217,7 @@ impl Driver<'_> {
             lag: INTERVAL * self.peers.get_delivered_height().saturating_sub(height.0) as u32,
             pending_bytes: usages.map(|usage| usage.pending_bytes).sum(),
             signature_count: committee.count_verified_signatures(),
-            following_count: self.replica.status_view().counters().get(Counter::FollowingStarted),
+            following_count: self.replica.status_view().counters().get(Counter::FellBehind),
             ..std::mem::take(&mut self.sample)
         }
     }

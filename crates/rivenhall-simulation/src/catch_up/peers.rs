@@ -1,6 +1,7 @@
-//! The scripted peers: they push the feeds that the node subscribes to, and answer its requests.
+//! The scripted peers: its links push every batch and ack while the node has credit, and all answer
+//! its requests.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rand::SeedableRng;
@@ -13,17 +14,19 @@ use crate::tcp::{TcpModel, TcpStream};
 
 const TCP_MODEL: TcpModel =
     TcpModel { packet_bytes: 60_000, loss_probability: 0.0, uses_parity: false };
-/// The socket buffers, and what a send queue finds in the cache. Beyond this, pushed batches are dropped.
-const MAX_QUEUED_BYTES: usize = 20 << 20;
-const RECENT_BATCH_COUNT: u64 = 64;
-const ROUNDS_PER_DIRECT_ACK: u64 = 33;
-const ROUNDS_PER_FOLLOWER_ACK: u64 = 8;
+/// As in the replica, credit lasts for three of these and three round trips.
+const STALL_TIMEOUT: Duration = Duration::from_millis(130);
 
 #[derive(Default)]
 struct Connection {
-    /// By signer: the subscribed lanes, and the last round that the peer has received.
-    feeds: BTreeMap<NodeId, (LaneSet, u64)>,
-    is_following: bool,
+    /// By signer: the last round that the peer has received.
+    rounds: BTreeMap<NodeId, u64>,
+    /// The peer's sequence numbers are the rounds.
+    echoed_round: u64,
+    sequence_round: u64,
+    own_sequence: Option<u64>,
+    is_behind: bool,
+    subscriptions: BTreeSet<Feed>,
     /// Each of these queues has the arrival times.
     requests: VecDeque<(Duration, PeerMessage)>,
     frames: VecDeque<(Duration, Encoded)>,
@@ -50,8 +53,8 @@ impl<'a> ScriptedPeers<'a> {
     }
 
     pub(super) fn open_connection(&mut self, peer: NodeId) {
-        let feeds = [(peer, (LaneSet::ALL, get_round(self.now).saturating_sub(1)))].into();
-        self.connections.insert(peer, Connection { feeds, ..Connection::default() });
+        let echoed_round = get_round(self.now);
+        self.connections.insert(peer, Connection { echoed_round, ..Connection::default() });
     }
 
     pub(super) fn close_connections(&mut self) {
@@ -87,8 +90,9 @@ impl<'a> ScriptedPeers<'a> {
         (get_round(self.now) + 1..=get_round(now)).for_each(|it| self.script.sign_batches(it));
         let elapsed = now - std::mem::replace(&mut self.now, now);
         let mut connections = std::mem::take(&mut self.connections);
+        let peers = Vec::from_iter(connections.keys().copied());
         for (&peer, connection) in &mut connections {
-            let mut frames = self.forward_feeds(peer, connection);
+            let mut frames = self.push_feeds(peer, &peers, connection);
             while let Some((_, request)) = connection.requests.pop_front_if(|it| it.0 <= now) {
                 frames.extend(self.answer_request(peer, request, connection));
             }
@@ -131,29 +135,60 @@ impl<'a> ScriptedPeers<'a> {
         get_round(self.now.saturating_sub(self.run.get_round_trip(signer, peer) / 2))
     }
 
-    fn encode_pushed_batch(&self, signer: NodeId, height: u64, lanes: LaneSet) -> Option<Encoded> {
-        let lane = Lane::from_header(self.script.get_header(signer, height)?);
-        let batch = lanes.contains(lane).then(|| self.script.create_batch(signer, height))?;
-        Some(encode_batch(&batch.header, &batch.body))
+    /// The signer itself if it is a link of the node, and otherwise the entry of its rank. Without that
+    /// entry, it is the node's partner in the signer's region.
+    fn find_source(&self, signer: NodeId, peers: &[NodeId]) -> NodeId {
+        let partner = NodeId(self.run.get_region(signer) as u16);
+        let entry = NodeId(signer.0 - partner.0);
+        if peers.contains(&entry) { entry } else { partner }
     }
 
-    fn forward_feeds(&self, peer: NodeId, connection: &mut Connection) -> Vec<Encoded> {
+    fn push_feeds(
+        &self,
+        peer: NodeId,
+        peers: &[NodeId],
+        connection: &mut Connection,
+    ) -> Vec<Encoded> {
+        let timeout =
+            3 * (self.run.get_round_trip(OWN_NODE, peer) + self.run.service_time + STALL_TIMEOUT);
+        let has_credit = !connection.is_behind
+            && connection.echoed_round >= get_round(self.now.saturating_sub(timeout));
         let mut frames = Vec::new();
-        let period =
-            if connection.is_following { ROUNDS_PER_FOLLOWER_ACK } else { ROUNDS_PER_DIRECT_ACK };
-        connection.feeds.entry(peer).or_insert((LaneSet::default(), get_round(self.now)));
-        for (&signer, (lanes, round)) in &mut connection.feeds {
-            while *round < self.get_received_round(signer, peer) {
-                *round += 1;
-                if connection.queued_bytes < MAX_QUEUED_BYTES {
-                    frames.extend(self.encode_pushed_batch(signer, *round, *lanes));
+        for signer in (1..self.run.node_count).map(NodeId) {
+            let is_source = self.find_source(signer, peers) == peer;
+            let is_pushed =
+                |feed| has_credit && (is_source || connection.subscriptions.contains(&feed));
+            let last_round = self.get_received_round(signer, peer);
+            let old_round = connection.rounds.insert(signer, last_round).unwrap_or(last_round);
+            for round in old_round + 1..=last_round {
+                if self
+                    .script
+                    .get_header(signer, round)
+                    .is_some_and(|it| is_pushed(Feed::from_header(it)))
+                {
+                    let batch = self.script.create_batch(signer, round);
+                    frames.push(encode_batch(&batch.header, &batch.body));
                 }
-                let is_direct_round = (*round + u64::from(peer.0))
-                    .is_multiple_of(period * u64::from(self.run.node_count.div_ceil(64)));
-                if lanes.contains(Lane::Acks) || (signer == peer && is_direct_round) {
-                    frames.push(encode_ack(&self.script.create_ack(signer, *round)));
+                let is_direct = connection.is_behind && signer == peer && round.is_multiple_of(8);
+                if is_direct || is_pushed(Feed { signer, lane: Lane::Acks }) {
+                    frames.push(encode_ack(&self.script.create_ack(signer, round)));
                 }
             }
+        }
+        let round = get_round(self.now);
+        if self.find_source(peer, peers) == peer
+            && std::mem::replace(&mut connection.sequence_round, round) < round
+        {
+            let acks = connection.rounds.iter().filter(|it| *it.1 > 0);
+            let is_congested = self.run.overloaded_peers.contains(&peer);
+            let update = LinkUpdate {
+                sequence: Some(round),
+                echo: connection.own_sequence,
+                load: if is_congested { NodeLoad::Congested } else { NodeLoad::Normal },
+                acks: acks.map(|(&signer, &round)| (signer, (Incarnation(0), round))).collect(),
+                ..LinkUpdate::default()
+            };
+            frames.push(PeerMessage::Link(Box::new(update)).encode());
         }
         frames
     }
@@ -165,7 +200,18 @@ impl<'a> ScriptedPeers<'a> {
         connection: &mut Connection,
     ) -> Vec<Encoded> {
         match request {
-            PeerMessage::RelayRequest(request) => self.replace_feeds(peer, request, connection),
+            PeerMessage::Link(update) => {
+                for &(feed, is_subscribed) in &update.subscriptions {
+                    connection.subscriptions.remove(&feed);
+                    connection.subscriptions.extend(is_subscribed.then_some(feed));
+                }
+                connection.is_behind = update.load == NodeLoad::Behind;
+                connection.echoed_round = update.echo.unwrap_or(connection.echoed_round);
+                connection.own_sequence = update.sequence.or(connection.own_sequence);
+                let create_ack =
+                    |&it| self.script.create_ack(it, self.get_received_round(it, peer));
+                update.ack_requests.iter().map(|signer| encode_ack(&create_ack(signer))).collect()
+            }
             PeerMessage::Fetch(fetch) => self.answer_fetch(fetch),
             PeerMessage::RangeRequest(request) => vec![self.answer_range_request(peer, request)],
             PeerMessage::Recovery(RecoveryMessage::Request { nonce }) => {
@@ -178,32 +224,6 @@ impl<'a> ScriptedPeers<'a> {
 
     pub(super) fn get_delivered_height(&self) -> u64 {
         get_round(self.now).saturating_sub(DELIVERY_ROUND_COUNT)
-    }
-
-    /// Returns the batches with which the new feeds start.
-    fn replace_feeds(
-        &self,
-        peer: NodeId,
-        request: RelayRequest,
-        connection: &mut Connection,
-    ) -> Vec<Encoded> {
-        let (old_feeds, mut batches) = (std::mem::take(&mut connection.feeds), Vec::new());
-        let was_following = std::mem::replace(&mut connection.is_following, request.is_following);
-        let floor_height = self
-            .get_delivered_height()
-            .saturating_sub(RECENT_BATCH_COUNT * u64::from(was_following));
-        for FeedSelection { signer, lanes, stored_height, .. } in request.selections {
-            let round = self.get_received_round(signer, peer);
-            connection.feeds.insert(signer, (lanes, round));
-            let lanes = old_feeds.get(&signer).map_or(lanes, |old| lanes.subtract(old.0));
-            let heights = stored_height.0.max(floor_height) + 1..=round;
-            batches.extend(heights.map(|height| (height, signer, lanes)));
-        }
-        batches.sort_by_key(|&(height, ..)| height);
-        batches
-            .into_iter()
-            .filter_map(|(height, signer, lanes)| self.encode_pushed_batch(signer, height, lanes))
-            .collect()
     }
 
     fn answer_fetch(&mut self, fetch: Fetch) -> Vec<Encoded> {
@@ -220,7 +240,7 @@ impl<'a> ScriptedPeers<'a> {
             }
             FetchKind::Batches => {
                 for height in fetch.first.0..=fetch.last.0 {
-                    if size_bytes < FetchResponse::MAX_BYTES && !fetch.is_excluded(Height(height)) {
+                    if size_bytes < FetchResponse::MAX_BYTES {
                         let batch = self.script.create_batch(fetch.chain, height);
                         size_bytes += batch.body.len();
                         frames.push(encode_batch(&batch.header, &batch.body));

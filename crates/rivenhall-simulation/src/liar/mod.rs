@@ -21,8 +21,8 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rivenhall_protocol::{
-    Committee, Encoded, FetchKind, Header, NodeId, NumberCheck, PeerMessage, RangeResponse,
-    RecoveryMessage, SigningKey, SnapshotMessage,
+    Committee, Encoded, FetchKind, Header, NodeId, NodeLoad, NumberCheck, PeerMessage,
+    RangeResponse, RecoveryMessage, SigningKey, SnapshotMessage,
 };
 
 use self::acks::AckForger;
@@ -85,7 +85,11 @@ impl Liar {
                     noise.handle_peer_ack(ack, chain.height(), context);
                 }
             }
-            PeerMessage::Fetch(_) | PeerMessage::RangeRequest(_) | PeerMessage::RelayRequest(_)
+            PeerMessage::Link(update) if context.should_lie(Behavior::IgnoreFetches) => {
+                update.ack_requests.clear();
+                update.subscriptions.clear();
+            }
+            PeerMessage::Fetch(_) | PeerMessage::RangeRequest(_)
                 if context.should_lie(Behavior::IgnoreFetches) =>
             {
                 return None;
@@ -159,9 +163,11 @@ impl Liar {
             PeerMessage::Ack(ack) if ack.signer() == context.node => {
                 acks.handle_own_ack(peer, ack, chain, context);
             }
-            // R5: the replica would follow forever, and without feeds the liar could react to nothing.
-            PeerMessage::RelayRequest(request)
-                if request.is_following && chain.has_forged_branch() => {}
+            // R5: the replica would stay behind, and without pushes the liar could react to nothing.
+            PeerMessage::Link(mut update) if chain.has_forged_branch() => {
+                update.load = NodeLoad::Normal;
+                context.send_frame(peer, PeerMessage::Link(update).encode());
+            }
             PeerMessage::Batch(_) | PeerMessage::Ack(_)
                 if context.should_lie_to(peer, Behavior::SelectiveRelay)
                     || context.draw_lie(Behavior::LossyRelay, 0.5) => {}

@@ -1,6 +1,6 @@
 use rivenhall_protocol::{
-    Ack, Batch, BatchBuilder, Certificate, HeaderFields, IncarnationView, Limits, Member, Message,
-    Position, Progress, RelayRequest, Tip, encode_batch, encode_certificate,
+    Ack, Batch, BatchBuilder, Certificate, HeaderFields, IncarnationView, Limits, LinkUpdate,
+    Member, Message, NodeLoad, Position, Progress, Tip, encode_batch, encode_certificate,
 };
 
 use super::*;
@@ -71,15 +71,13 @@ fn start_equivocation() -> (Liar, NodeId, Batch) {
 }
 
 #[test]
-fn liar_keeps_its_feeds_when_its_replica_follows() {
+fn liar_takes_pushes_when_its_replica_is_behind() {
     let (mut liar, victim, _) = start_equivocation();
-    let frame_counts = [false, true].map(|is_following| {
-        while liar.poll_frame().is_some() {}
-        let request = RelayRequest { is_following, ..Vec::new().into() };
-        liar.handle_outgoing(Duration::ZERO, victim, PeerMessage::RelayRequest(request));
-        std::iter::from_fn(|| liar.poll_frame()).count()
-    });
-    assert_eq!(frame_counts, [1, 0]);
+    while liar.poll_frame().is_some() {}
+    let [behind, normal] = [NodeLoad::Behind, NodeLoad::Normal]
+        .map(|load| PeerMessage::Link(Box::new(LinkUpdate { load, ..LinkUpdate::default() })));
+    liar.handle_outgoing(Duration::ZERO, victim, behind);
+    assert_eq!(liar.poll_frame().unwrap().1.to_frame(), normal.encode().to_frame());
 }
 
 /// S2: the replica would halt, because its log lacks that batch.

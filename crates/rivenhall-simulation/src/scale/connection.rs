@@ -159,7 +159,8 @@ impl Node {
         let signer = match message {
             PeerMessage::Batch(batch) => Some(batch.header().sender),
             PeerMessage::Ack(ack) => Some(ack.signer()),
-            PeerMessage::RangeResponse(_) | PeerMessage::FetchDone(_) => None,
+            PeerMessage::RangeResponse(response) => Some(response.id().chain),
+            PeerMessage::FetchDone(fetch) => Some(fetch.chain),
             _ => return false,
         };
         let is_own = signer.is_some_and(|signer| signer.index() == self.index);

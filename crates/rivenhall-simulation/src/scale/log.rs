@@ -78,7 +78,7 @@ impl Log {
     ) -> Vec<PeerMessage> {
         let delivered = chains.read_chain(request.chain, |batches| {
             let batches = batches.range(request.first..).take_while(|it| *it.0 <= last_delivered);
-            Vec::from_iter(batches.filter(|it| !request.is_excluded(*it.0)).map(|it| it.1.clone()))
+            Vec::from_iter(batches.map(|it| it.1.clone()))
         });
         let mut messages = Vec::new();
         if request.kind == FetchKind::Batches {

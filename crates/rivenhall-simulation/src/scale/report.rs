@@ -21,7 +21,7 @@ pub struct ScaleSample {
     /// These three are means over the nodes.
     pub write_count: f64,
     pub engine_core_count: f64,
-    pub event_counts: [f64; 2],
+    pub event_counts: [f64; EVENTS.len()],
     /// By [`TrafficKind`], per offered byte: what one node has received, and what has crossed regions.
     pub received_ratios: [f64; TrafficKind::ALL.len()],
     pub remote_ratios: [f64; TrafficKind::ALL.len()],
@@ -35,7 +35,13 @@ pub struct ScaleReport {
     pub incomplete_count: usize,
 }
 
-const EVENTS: [Counter; 2] = [Counter::BatchesFetched, Counter::CertificateFetched];
+const EVENTS: [Counter; 5] = [
+    Counter::BatchesPulled,
+    Counter::AckPulled,
+    Counter::BatchesFetched,
+    Counter::CertificateFetched,
+    Counter::FeedSubscribed,
+];
 
 pub(super) struct Recorder {
     /// For each column of [`ScaleSample::p99_ms`] and each chain, every message's latency.
@@ -176,7 +182,7 @@ impl fmt::Display for ScaleReport {
         writeln!(
             formatter,
             "second | p99 ms: last, last healthy, median node | lag ms, cores, MB/s sent: median, \
-             maximum | writes | real engine cores | requests: batches, certificates | across regions \
+             maximum | writes | real engine cores | requests: announced batches, acks, claimed batches, certificates, feeds | across regions \
              per offered byte: all, batches | received per offered byte: {kinds}"
         )?;
         for (second, sample) in self.samples.iter().enumerate() {

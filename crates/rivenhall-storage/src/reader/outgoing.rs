@@ -93,7 +93,7 @@ impl StoreReader {
     ) -> impl Iterator<Item = Result<StoredDelivery<'_>>> {
         let request = response.request;
         let heights = (request.first.0..=response.last_delivered.0).map(Height);
-        heights.filter(move |&height| !request.is_excluded(height)).map_while(move |height| {
+        heights.map_while(move |height| {
             self.locate_delivery(request.chain, |chain| chain.height >= height).transpose()
         })
     }

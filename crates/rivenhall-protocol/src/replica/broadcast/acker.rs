@@ -6,14 +6,11 @@ use std::time::Duration;
 use super::pacer::Pacer;
 use super::tally::Tally;
 use crate::crypto::SigningKey;
-use crate::replica::outbox::Outbox;
+use crate::replica::outbox::{Outbox, OwnMessage};
 use crate::state::DurableState;
 use crate::state::record::Record;
 use crate::types::ack::{Ack, VerifiedAck};
-use crate::types::output::Outgoing;
 use crate::types::progress::Progress;
-use crate::wire::PeerMessage;
-use crate::wire::feed::Lane;
 
 /// An ack that only reports releases is on no message's critical path, so it is deferred by this
 /// many intervals.
@@ -75,8 +72,10 @@ impl Acker {
             (_, _, Some(_)) => self.sent_at + REPEAT_INTERVAL,
         };
         if now >= self.timeout {
-            let ack = current.cloned().unwrap_or_else(|| sign_ack(key, tally, state, outbox));
-            outbox.push_own_message(Lane::Acks, Outgoing::Message(PeerMessage::Ack(ack)));
+            let repeated = current.cloned().map(OwnMessage::RepeatedAck);
+            let message =
+                repeated.unwrap_or_else(|| OwnMessage::Ack(sign_ack(key, tally, state, outbox)));
+            outbox.push_own_message(message);
             (self.sent_at, self.timeout) = (now, now + REPEAT_INTERVAL);
         }
     }

@@ -17,7 +17,7 @@ use crate::types::ids::{Height, NodeId};
 use crate::types::incarnation::SignedAnnouncement;
 use crate::types::opening::Opening;
 use crate::types::output::{Outgoing, Output};
-use crate::wire::{HeightMask, PeerMessage};
+use crate::wire::PeerMessage;
 
 /// Shared equally by the senders (R4). A share has to hold what one sender sends while the gap
 /// below is fetched from a near peer: at 64 nodes, 100 ms of a sender with 20 MB/s.
@@ -91,24 +91,6 @@ impl Intake {
         sender: NodeId,
     ) -> impl Iterator<Item = &Arc<VerifiedBatch>> {
         self.buffers[sender.index()].batches.values()
-    }
-
-    /// The highest height of `sender` that is neither stored nor buffered, below a buffered one.
-    pub(crate) fn find_last_missing(&self, sender: NodeId, state: &DurableState) -> Option<Height> {
-        let batches = &self.buffers[sender.index()].batches;
-        let mut parents = batches.keys().rev().map(|height| Height(height.0 - 1));
-        let height = parents.find(|parent| !batches.contains_key(parent))?;
-        (height > state.get_chain(sender).stored_height()).then_some(height)
-    }
-
-    /// The buffered heights of `sender` above `first`. A batch that waits at `first` could not be
-    /// stored, and must not keep out another one of that height (B7).
-    pub(crate) fn build_mask(&self, sender: NodeId, first: Height) -> HeightMask {
-        let mut mask = HeightMask::default();
-        let batches =
-            self.buffers[sender.index()].batches.range(first.next()..first + HeightMask::LENGTH);
-        batches.for_each(|(height, _)| mask.insert(height.count_above(first)));
-        mask
     }
 
     /// Whether a batch of `sender` at `height` is stored or buffered.

@@ -11,7 +11,6 @@ pub(super) mod lineage;
 pub(super) mod own_report;
 pub(super) mod pacer;
 pub(super) mod postponement;
-pub(super) mod recent;
 mod reports;
 pub(super) mod tally;
 mod throttle;

@@ -27,9 +27,6 @@ const MIN_SUSTAINED_RATIO: f64 = 1.5;
 const BURST_ACK_COUNT: f64 = 4.0;
 /// Under sustained load, a delivery waits up to this fraction of an interval for its commit.
 const COMMITS_PER_INTERVAL: u32 = 2;
-/// A message and its acks each wait for a relay's write, so frequent writes buy latency more cheaply
-/// than short intervals do.
-const FLUSHES_PER_INTERVAL: u32 = 4;
 /// Under sustained load, inputs are read this often, and at least every [`MAX_INPUT_POLL_INTERVAL`].
 const INPUT_POLLS_PER_INTERVAL: u32 = 5;
 const MAX_INPUT_POLL_INTERVAL: Duration = Duration::from_millis(8);
@@ -108,20 +105,16 @@ impl Pacer {
         self.settings.ack_interval.unwrap_or(self.compute_interval())
     }
 
-    /// The ack interval without the stretch. A starved node must not also scan for its gaps less often.
-    pub(crate) fn base_interval(&self) -> Duration {
-        self.settings.ack_interval.unwrap_or(self.get_unstretched_interval())
+    /// The ack interval under sustained load, without the stretch. A starved node must not also repair
+    /// its gaps less often.
+    pub(crate) fn sustained_interval(&self) -> Duration {
+        self.settings.ack_interval.unwrap_or(self.sustained_interval)
     }
 
     /// The least time between commits, unless an output waits.
     pub(crate) fn commit_interval(&self) -> Duration {
         (self.ack_interval() / COMMITS_PER_INTERVAL).min(MAX_COMMIT_INTERVAL)
             * u32::from(self.is_load_sustained)
-    }
-
-    /// The least time between writes of forwarded messages inside the region.
-    pub(crate) fn flush_interval(&self) -> Duration {
-        self.ack_interval() / FLUSHES_PER_INTERVAL
     }
 
     /// `None` if this node has no time to spare, or too little input to gain from waiting.
@@ -147,12 +140,8 @@ impl Pacer {
         1 + u32::from(self.is_remote && self.is_load_sustained)
     }
 
-    fn get_unstretched_interval(&self) -> Duration {
-        if self.is_load_sustained { self.sustained_interval } else { self.min_interval }
-    }
-
     fn compute_interval(&self) -> Duration {
-        let base = self.get_unstretched_interval();
+        let base = if self.is_load_sustained { self.sustained_interval } else { self.min_interval };
         let stretched = base + self.excess_lateness.saturating_sub(TOLERATED_LATENESS);
         let limit = self.peer_interval.map(|interval| interval.mul_f64(MAX_PEER_INTERVAL_RATIO));
         limit.map_or(stretched, |limit| stretched.min(limit).max(base))

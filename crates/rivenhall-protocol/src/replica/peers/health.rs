@@ -1,4 +1,4 @@
-//! Which peers are healthy enough to relay: those whose acks keep up with this node's own.
+//! Which peers' acks keep up with this node's own. No path of a message depends on that.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -9,49 +9,20 @@ use crate::replica::broadcast::tally::Tally;
 use crate::types::ack::VerifiedAck;
 use crate::types::ids::{Height, NodeId};
 
-/// A peer relays again once it has kept up for this long.
-const RETRY_BACKOFF: Duration = Duration::from_secs(1);
-/// Relaying takes a third of a node's CPU, so a slow one keeps up only until it relays again. Each
-/// failure within `MAX_RETRY_BACKOFF` of its return multiplies its backoff.
-const RETRY_BACKOFF_FACTOR: u32 = 8;
-const MAX_RETRY_BACKOFF: Duration = Duration::from_secs(64);
-
 #[derive(Clone, Debug, Default)]
 pub(super) struct Health {
     /// When a message last came from the peer, or a new ack of it from anyone.
     pub(super) last_received_at: Duration,
     pub(super) is_silent: bool,
-    /// The verdict of the last check, without the backoff.
     pub(super) is_lagging: bool,
-    pub(super) is_healthy: bool,
-    /// The last check that it failed.
-    failed_at: Duration,
-    backoff: Duration,
-}
-
-impl Health {
-    fn record_failure(&mut self, now: Duration) {
-        if self.is_healthy {
-            let is_repeated = now < self.failed_at + self.backoff + MAX_RETRY_BACKOFF;
-            self.backoff *= if is_repeated { RETRY_BACKOFF_FACTOR } else { 0 };
-        }
-        self.failed_at = now;
-        self.backoff = self.backoff.clamp(RETRY_BACKOFF, MAX_RETRY_BACKOFF);
-    }
 }
 
 impl Peers {
     pub(super) fn check_health(&mut self, now: Duration, tally: &Tally) {
         let max_age = 2 * (MAX_ROUND_TRIP + self.get_failure_timeout());
         self.own_acks.insert_ack(now, tally.get_newest_ack(self.topology.own_node), max_age);
-        for region in self.topology.regions().to_vec() {
-            // A few relays would be overloaded in turn by all feeds of their region.
-            let has_spare_relays =
-                2 * region.iter().filter(|&&it| self.can_relay(it)).count() >= region.len();
-            for ack in region.iter().filter_map(|&peer| tally.get_newest_ack(peer)) {
-                self.check_signer(now, ack, has_spare_relays);
-            }
-            self.exclude_overloaded_relays(region);
+        for index in 0..self.entries.len() {
+            tally.get_newest_ack(NodeId(index as u16)).inspect(|ack| self.check_signer(now, ack));
         }
     }
 
@@ -62,7 +33,7 @@ impl Peers {
         acks.iter_mut().for_each(|(time, _)| *time = now);
     }
 
-    fn check_signer(&mut self, now: Duration, ack: &VerifiedAck, has_spare_relays: bool) {
+    fn check_signer(&mut self, now: Duration, ack: &VerifiedAck) {
         // An idle peer needs a round trip to respond, and a connection in slow start pauses for one.
         let timeout = self.get_bounded_round_trip(ack.signer()) + self.get_failure_timeout();
         let (own_acks, peer) = (&self.own_acks, &mut self.entries[ack.signer().index()]);
@@ -70,27 +41,6 @@ impl Peers {
         health.is_silent = health.last_received_at < deadline
             && own_acks.has_unacked_batch(ack, deadline + self.stall_timeout);
         health.is_lagging = health.is_silent || own_acks.is_lagging(ack, deadline);
-        if health.is_lagging {
-            health.record_failure(now);
-        }
-        if !has_spare_relays {
-            health.backoff = health.backoff.min(RETRY_BACKOFF);
-        }
-        health.is_healthy = peer.is_connected && now >= health.failed_at + health.backoff;
-    }
-
-    /// Excludes up to a quarter of the region. Moving feeds to almost equally overloaded relays
-    /// would only make those the bottleneck.
-    fn exclude_overloaded_relays(&mut self, mut region: Vec<NodeId>) {
-        let max_excluded_count = region.len() / 4;
-        region.retain(|&node| node == self.topology.own_node || self[node].health.is_healthy);
-        let healthy_count = region.len();
-        region.sort_by_key(|&node| self[node].overload_level);
-        let median_level = region.get(region.len() / 2).map_or(0, |&it| self[it].overload_level);
-        for (index, node) in region.into_iter().enumerate() {
-            self[node].is_excluded = self[node].overload_level > median_level.saturating_add(1)
-                && index + max_excluded_count >= healthy_count;
-        }
     }
 }
 

@@ -5,13 +5,13 @@
 
 use std::time::Duration;
 
-use super::MIN_STALL_TIMEOUT;
+use super::MAX_JITTER;
 use crate::membership::limits::Limits;
 use crate::types::ids::NodeId;
 
 /// What the socket buffers and the relays' queues hold at 100 MB/s. It also bounds the delay from
 /// liars that send false timestamps.
-pub(crate) const MAX_INPUT_DELAY: Duration = Duration::from_secs(3);
+const MAX_INPUT_DELAY: Duration = Duration::from_secs(3);
 const HALF_LIFE: Duration = Duration::from_millis(100);
 /// Bounds how long one liar can prolong congestion.
 const MAX_DRAIN_DURATION: Duration = Duration::from_secs(5);
@@ -52,27 +52,17 @@ impl InputDelayMeter {
             connections: vec![Connection::default(); node_count],
             decay_count: 0,
             drain_deadline: Duration::ZERO,
-            threshold: MIN_STALL_TIMEOUT,
+            threshold: MAX_JITTER,
             min_delayed_bytes: (limits.window_bytes / MIN_WINDOW_DIVISOR) as u64,
         }
-    }
-
-    pub(super) fn is_delayed(&self, peer: NodeId) -> bool {
-        self.connections[peer.index()].is_delayed(self.threshold)
-    }
-
-    /// Whether `peer` has recently pushed a batch of its feeds.
-    pub(super) fn has_batches(&self, peer: NodeId) -> bool {
-        self.connections[peer.index()].recent_bytes > 0
     }
 
     pub(super) fn get_delay(&self, peer: NodeId) -> Duration {
         self.connections[peer.index()].delay
     }
 
-    /// Returns the previous delay.
-    pub(super) fn replace_delay(&mut self, peer: NodeId, delay: Duration) -> Duration {
-        std::mem::replace(&mut self.connections[peer.index()].delay, delay)
+    pub(super) fn set_delay(&mut self, peer: NodeId, delay: Duration) {
+        self.connections[peer.index()].delay = delay;
     }
 
     pub(super) fn count_batch(&mut self, peer: NodeId, body_bytes: u32) {
@@ -82,7 +72,7 @@ impl InputDelayMeter {
     /// The longest delay of a connection if this node is the cause, and otherwise zero.
     pub(super) fn measure_delay(&mut self, now: Duration, ack_interval: Duration) -> Duration {
         // The frames of one interval arrive in bursts, so a node that keeps up has queues that long.
-        self.threshold = MIN_STALL_TIMEOUT.max(ack_interval);
+        self.threshold = MAX_JITTER.max(ack_interval);
         let delayed = self.connections.iter().filter(|it| it.is_delayed(self.threshold));
         let max_delay = delayed.clone().map(|it| it.delay).max().unwrap_or_default();
         let delayed_sizes = delayed.map(|it| it.recent_bytes);
@@ -115,7 +105,7 @@ mod tests {
             let mut meter = InputDelayMeter::new(8, &Limits::default());
             for peer in (0..8).map(NodeId) {
                 let delay = Duration::from_millis(500) * (u32::from(peer.0) + 1);
-                meter.replace_delay(peer, delay * u32::from(peer.0 < delayed_count));
+                meter.set_delay(peer, delay * u32::from(peer.0 < delayed_count));
                 meter.count_batch(peer, body_bytes);
             }
             meter.measure_delay(HALF_LIFE, Duration::from_millis(interval_ms)).as_millis()

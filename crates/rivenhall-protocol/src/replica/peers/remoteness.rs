@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::{MAX_ROUND_TRIP, Peer};
 
-/// As often as peers repeat their reports.
+/// Longer than the rotating link needs to bring every peer's report, up to 256 nodes.
 const UPDATE_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
@@ -31,7 +31,8 @@ impl Remoteness {
             return;
         }
         self.next_update_at = now + UPDATE_INTERVAL;
-        let healthy_peers = peers.iter().filter(|peer| peer.health.is_healthy);
+        let healthy_peers =
+            peers.iter().filter(|peer| peer.is_connected && !peer.health.is_lagging);
         let mut round_trips = Vec::from_iter(healthy_peers.clone().filter_map(|it| it.round_trip));
         let mut reports_ms = Vec::from_iter(healthy_peers.filter_map(|it| it.quorum_round_trip_ms));
         round_trips.sort_unstable();
@@ -52,14 +53,11 @@ mod tests {
 
     /// Each pair has the round trip to a peer and that peer's report.
     fn create_peers(pairs_ms: &[(u64, u16)]) -> Vec<Peer> {
-        Vec::from_iter(pairs_ms.iter().map(|&(round_trip_ms, report_ms)| {
-            let mut peer = Peer {
-                round_trip: Some(Duration::from_millis(round_trip_ms)),
-                quorum_round_trip_ms: Some(report_ms),
-                ..Peer::default()
-            };
-            peer.health.is_healthy = true;
-            peer
+        Vec::from_iter(pairs_ms.iter().map(|&(round_trip_ms, report_ms)| Peer {
+            is_connected: true,
+            round_trip: Some(Duration::from_millis(round_trip_ms)),
+            quorum_round_trip_ms: Some(report_ms),
+            ..Peer::default()
         }))
     }
 

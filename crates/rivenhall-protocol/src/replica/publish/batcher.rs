@@ -16,17 +16,15 @@ use super::wait_list::WaitList;
 use crate::crypto::SigningKey;
 use crate::replica::broadcast::pacer::Pacer;
 use crate::replica::broadcast::tally::Tally;
-use crate::replica::outbox::{CHAIN_UNSYNCED_BYTES, Outbox};
+use crate::replica::outbox::{CHAIN_UNSYNCED_BYTES, Outbox, OwnMessage};
 use crate::state::DurableState;
 use crate::state::record::{Delivery, Record};
 use crate::types::ids::{Height, NodeId};
 use crate::types::names::{ProducerKey, ProducerName};
-use crate::types::output::{
-    ClientId, Outgoing, Output, Receipt, RefusalReason, SessionEvent, SessionId,
-};
+use crate::types::output::{ClientId, Output, Receipt, RefusalReason, SessionEvent, SessionId};
 use crate::types::submission::Submission;
 use crate::wire::PeerMessage;
-use crate::wire::feed::{Lane, MIN_STRIPED_BYTES};
+use crate::wire::link::MIN_STRIPED_BYTES;
 use crate::wire::number_check::{CheckKind, NumberCheck};
 
 /// D4: how long an idle node lets its firm's fingerprints accumulate before it sends an empty
@@ -504,9 +502,8 @@ impl Batcher {
             // D5: a message of this node's own chain can be required before it is delivered.
             let (header, runs) = (batch.header(), &batch.summary.runs);
             self.wake_sessions(self.wait_list.list_satisfied(state.committee(), header, runs));
-            let lane = Lane::from_header(header);
-            let index = outbox.append_record(state, Record::Batch(batch));
-            outbox.push_own_message(lane, Outgoing::Batch(index));
+            let index = outbox.append_record(state, Record::Batch(Arc::clone(&batch)));
+            outbox.push_own_message(OwnMessage::Batch(batch, index));
             (self.empty_batch_at, self.has_sent_draft) = (None, true);
             if !is_full {
                 return;

@@ -20,7 +20,7 @@ use self::releases::{PeerProgress, Releases};
 use self::shares::Shares;
 use self::space::DiskSpace;
 use super::broadcast::tally::Tally;
-use super::fetch::Fetcher;
+use super::dissemination::Disseminator;
 use super::outbox::Outbox;
 use super::peers::Peers;
 use super::recovery::Recovery;
@@ -131,7 +131,7 @@ impl Retention {
         &mut self,
         now: Duration,
         (recovery, snapshots, peers): (&Recovery, &Snapshots, &Peers),
-        fetcher: &mut Fetcher,
+        disseminator: &mut Disseminator,
         tally: &mut Tally,
         state: &DurableState,
         outbox: &mut Outbox,
@@ -144,10 +144,10 @@ impl Retention {
             MAX_INTERVAL_BYTES.min(report.disk.capacity_bytes / INTERVALS_PER_CAPACITY);
         let is_due = now >= self.next_step_at
             || !self.queued_reinstatements.is_empty()
-            || fetcher.refetcher.has_patch()
+            || disseminator.refetcher.has_patch()
             || self.unlogged.is_save_urgent()
             || outbox.space.unmeasured_bytes() > interval_bytes
-            || fetcher.ranges.restoration.has_ranges();
+            || disseminator.ranges.restoration.has_ranges();
         if self.is_step_running || !is_due {
             return;
         }
@@ -169,10 +169,10 @@ impl Retention {
                 .reduce(|first, second| first.intersect(&second)),
             released_by_all: snapshots.released_by_all.clone(),
             peer_releases,
-            refetched: fetcher.refetcher.take_results(),
+            refetched: disseminator.refetcher.take_results(),
             quorum_delivered: self.peer_progress.quorum_delivered.clone(),
             correctable: self.peer_progress.correctable.clone(),
-            restored_ranges: fetcher.ranges.restoration.take_ranges(),
+            restored_ranges: disseminator.ranges.restoration.take_ranges(),
             horizon: state.list_horizon_heights(),
             uncertified_batch: state.list_uncertified_own_indexes().next(),
             pinned: pinned.collect(),

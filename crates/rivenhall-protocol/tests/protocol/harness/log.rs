@@ -124,7 +124,6 @@ impl Log {
         let is_requested = |delivery: &&Delivery| {
             delivery.chain == request.chain
                 && (request.first..=last_delivered).contains(&delivery.height)
-                && !request.is_excluded(delivery.height)
         };
         let deliveries: Vec<_> = self.list_deliveries().filter(is_requested).collect();
         if let (Some(first), Some(_)) = (deliveries.first(), self.shard_holder)

@@ -29,6 +29,8 @@ pub(crate) struct Node {
     pub(crate) log: Log,
     /// Each message with its recipient, or `None` for a broadcast.
     pub(crate) sent: Vec<(Option<NodeId>, PeerMessage)>,
+    /// Those that the harness has echoed, with their recipients.
+    pub(crate) link_updates: Vec<(u16, LinkUpdate)>,
     /// While this is set, no record becomes durable.
     pub(crate) is_disk_stalled: bool,
     pub(crate) now: Duration,
@@ -36,7 +38,7 @@ pub(crate) struct Node {
     pub(crate) nonce: u128,
     /// A lying twin ignores the statements of its other copy, which would halt it (S2).
     pub(crate) is_twin: bool,
-    /// Whether the harness answers number checks (D6) and probes (C1), as peers that have acked nothing.
+    /// Whether the harness answers number checks (D6), probes (C1) and link updates (R6), as peers that have acked nothing.
     pub(crate) has_scripted_checks: bool,
     events: Vec<(SessionId, SessionEvent)>,
     checkpoint: Vec<u8>,
@@ -67,6 +69,7 @@ impl Node {
             has_scripted_checks: true,
             log: Log::default(),
             sent: Vec::new(),
+            link_updates: Vec::new(),
             is_disk_stalled: false,
             now: Duration::ZERO,
             commits: Vec::new(),
@@ -128,6 +131,20 @@ impl Node {
                     let delivered = Position::zeroed(self.fixture.committee.size());
                     let response = Probe::Response { round, delivered, unix_ms: None };
                     self.replica.handle_message(self.now, peer, PeerMessage::Probe(response));
+                    continue;
+                }
+                Output::Send(peer, Outgoing::Message(PeerMessage::Link(update)))
+                    if self.has_scripted_checks =>
+                {
+                    if update.sequence.is_some() {
+                        let echo = LinkUpdate { echo: update.sequence, ..LinkUpdate::default() };
+                        self.replica.handle_message(
+                            self.now,
+                            peer,
+                            PeerMessage::Link(Box::new(echo)),
+                        );
+                    }
+                    self.link_updates.push((peer.0, *update));
                     continue;
                 }
                 Output::Send(peer, outgoing) => (Some(peer), outgoing),

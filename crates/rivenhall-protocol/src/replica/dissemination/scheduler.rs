@@ -8,14 +8,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use super::certificate_budget::CertificateBudget;
-use crate::membership::committee::Committee;
 use crate::replica::outbox::Outbox;
 use crate::replica::view::View;
 use crate::types::counters::Counter;
-use crate::types::ids::NodeId;
+use crate::types::ids::{Height, NodeId};
 use crate::types::range::RangeId;
-use crate::wire::{FetchKind, MAX_REQUESTS_PER_PEER};
+use crate::wire::MAX_REQUESTS_PER_PEER;
+use crate::wire::link::NodeLoad;
 
 /// A default range over a link of 10 Mbit/s. A later response is still used.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -37,8 +36,8 @@ const SERVICE_TIME: Duration = Duration::from_millis(5);
 const SERVICE_BYTES_PER_SECOND: u32 = 25 << 20;
 /// What one connection carries per round trip: Linux's largest send buffer, by default.
 const TCP_WINDOW_BYTES: usize = 4 << 20;
-/// Per overload level. A peer that is short of CPU serves a backlog only if all others are busy.
-const OVERLOAD_DELAY: Duration = Duration::from_millis(100);
+/// A congested peer serves a backlog only if all others are busy.
+const CONGESTION_DELAY: Duration = Duration::from_millis(300);
 /// Load counts for less than this, so that no busy peer ranks below one with a penalty.
 const MAX_LOAD_DELAY: Duration = Duration::from_millis(700);
 /// Beyond three round trips. A longer queue of responses only adds to the lag.
@@ -53,7 +52,9 @@ const MIN_BUDGET_BYTES: usize = 1 << 20;
 /// What a request asks for. A peer has at most one request per subject.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Subject {
-    Gap(NodeId, FetchKind),
+    /// With the first height.
+    Batches(NodeId, Height),
+    Certificate(NodeId),
     Range(RangeId),
 }
 
@@ -86,13 +87,10 @@ impl Source {
     }
 
     /// How long the outstanding requests and one more of `size_bytes` would take the peer.
-    fn estimate_load(&self, size_bytes: usize, overload_level: u8, is_bulk: bool) -> Duration {
-        let level = u32::from(overload_level.min(4));
+    fn estimate_load(&self, size_bytes: usize) -> Duration {
         let total_bytes = size_bytes + self.count_requested_bytes();
-        let duration = SERVICE_TIME * (self.requests.len() as u32 + 1)
+        SERVICE_TIME * (self.requests.len() as u32 + 1)
             + Duration::from_secs(total_bytes as u64) / SERVICE_BYTES_PER_SECOND
-            + OVERLOAD_DELAY * level * u32::from(is_bulk);
-        duration * (1 << level)
     }
 
     /// A peer answers in order, so the earlier overdue requests are lost.
@@ -115,7 +113,6 @@ impl Source {
 
 #[derive(Clone, Debug)]
 pub(super) struct Scheduler {
-    pub(super) certificate_budget: CertificateBudget,
     /// Indexed by peer.
     sources: Vec<Source>,
     /// From the first to the last attempt of each subject whose best candidate was busy.
@@ -139,10 +136,9 @@ fn get_base_timeout(peer: NodeId, view: View) -> Duration {
 }
 
 impl Scheduler {
-    pub(super) fn new(committee: &Committee) -> Self {
+    pub(super) fn new(node_count: usize) -> Self {
         Self {
-            certificate_budget: CertificateBudget::new(committee),
-            sources: vec![Source::default(); committee.size()],
+            sources: vec![Source::default(); node_count],
             wait_periods: BTreeMap::new(),
             outstanding_bytes: 0,
             overdue_bytes: 0,
@@ -175,10 +171,6 @@ impl Scheduler {
         self.sources[peer.index()].requests.contains_key(&subject)
     }
 
-    pub(super) fn is_requested(&self, subject: Subject) -> bool {
-        self.sources.iter().any(|source| source.requests.contains_key(&subject))
-    }
-
     pub(super) fn get_progress_time(&self, peer: NodeId, subject: Subject) -> Option<Duration> {
         Some(self.sources[peer.index()].requests.get(&subject)?.progressed_at)
     }
@@ -203,14 +195,15 @@ impl Scheduler {
         size_bytes: usize,
         View { now, peers, .. }: View,
     ) -> Option<NodeId> {
-        let is_bulk = size_bytes > 0 || self.has_bulk_requests();
         candidates.min_by_key(|&peer| {
             let source = &self.sources[peer.index()];
             let round_trip_count = 1
                 + u32::from(peers.topology.is_idle_connection(peer))
                 + (source.count_requested_bytes() / TCP_WINDOW_BYTES) as u32
                 + u32::from(source.is_busy());
-            let load = source.estimate_load(size_bytes, peers[peer].overload_level, is_bulk);
+            let load = source.estimate_load(size_bytes)
+                + CONGESTION_DELAY
+                    * u32::from(size_bytes > 0 && peers[peer].load != NodeLoad::Normal);
             let delay = peers.get_bounded_round_trip(peer) * round_trip_count
                 + load.mul_f64(MAX_LOAD_DELAY.div_duration_f64(load + MAX_LOAD_DELAY))
                 + REQUEST_TIMEOUT * u32::from(peers.is_silent(peer))
@@ -222,13 +215,13 @@ impl Scheduler {
         })
     }
 
-    /// Returns the peer to which the caller must send a request for `subject`. There is none while
+    /// The peer for a request for `subject`. There is none while
     /// the best candidate is busy, for up to [`BUSY_PEER_TIMEOUT`], because waiting is faster than
     /// asking a slow or silent peer.
     ///
     /// `size_bytes` estimates the response. It is zero for a live gap, which must not wait for the
     /// budget, and for an unproven claim, which must not use it up (R3).
-    pub(super) fn start_request(
+    pub(super) fn select_peer(
         &mut self,
         subject: Subject,
         size_bytes: usize,
@@ -245,20 +238,41 @@ impl Scheduler {
             !self.has_request(peer, subject) && (may_wait || !self.sources[peer.index()].is_busy())
         });
         let peer = self.choose_peer(candidates, size_bytes, view)?;
-        let source = &mut self.sources[peer.index()];
-        if source.is_busy() {
+        if self.sources[peer.index()].is_busy() {
             self.wait_periods.entry(subject).or_insert(now..now).end = now;
             return None;
         }
-        if let Subject::Gap(chain, FetchKind::Certificate) = subject
-            && !self.certificate_budget.admit_request(now, chain)
-        {
-            return None;
-        }
         self.wait_periods.remove(&subject);
+        Some(peer)
+    }
+
+    /// Returns whether `peer` can take the request, which the caller must then send.
+    pub(super) fn insert_request(
+        &mut self,
+        peer: NodeId,
+        subject: Subject,
+        size_bytes: usize,
+        now: Duration,
+    ) -> bool {
+        let source = &mut self.sources[peer.index()];
+        if source.is_busy() || source.requests.contains_key(&subject) {
+            return false;
+        }
         source.requests.insert(subject, Request { sent_at: now, progressed_at: now, size_bytes });
         self.outstanding_bytes += size_bytes;
-        Some(peer)
+        true
+    }
+
+    /// [`Self::select_peer`] and [`Self::insert_request`].
+    pub(super) fn start_request(
+        &mut self,
+        subject: Subject,
+        size_bytes: usize,
+        candidates: impl Iterator<Item = NodeId>,
+        view: View,
+    ) -> Option<NodeId> {
+        let peer = self.select_peer(subject, size_bytes, candidates, view)?;
+        self.insert_request(peer, subject, size_bytes, view.now).then_some(peer)
     }
 
     /// Takes the end of a response, which may be late.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::download::Download;
-use crate::replica::fetch::scheduler::Scheduler;
+use crate::replica::dissemination::scheduler::Scheduler;
 use crate::replica::outbox::Outbox;
 use crate::replica::view::View;
 use crate::types::ids::{Height, NodeId};

@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 
 use super::download::Download;
-use crate::replica::fetch::follower::Follower;
-use crate::replica::fetch::scheduler::Scheduler;
+use crate::replica::dissemination::backlog::Backlog;
+use crate::replica::dissemination::batch_puller::compute_rank;
+use crate::replica::dissemination::scheduler::Scheduler;
 use crate::replica::outbox::Outbox;
 use crate::replica::view::View;
-use crate::types::header::Header;
 use crate::types::ids::{Height, NodeId};
 use crate::types::range::{RangeId, RangePosition, VerifiedRange};
 
@@ -22,8 +22,6 @@ pub(super) struct Stream {
     /// Consecutive ranges, from the first that this node lacks a part of.
     pub(super) downloads: VecDeque<Download>,
     target_height: Height,
-    /// No range that starts above this is due yet.
-    max_first_height: Height,
     /// R3: whether `f + 1` peers have delivered the next batch.
     pub(super) is_proven: bool,
     /// Acks report heights and not ranges, so the number of closed ranges is extrapolated.
@@ -33,11 +31,6 @@ pub(super) struct Stream {
     /// Whether to request the next range even if no estimate says that it is closed, because
     /// peers may hold it only as shards.
     pub(super) may_be_compacted: bool,
-}
-
-/// A batch's rank is at least that of every batch in its causal past, if their senders are honest.
-fn compute_rank(header: &Header) -> u64 {
-    header.dependencies.values().fold(0, |sum, height| height.0.saturating_add(sum))
 }
 
 impl Stream {
@@ -52,7 +45,6 @@ impl Stream {
             chain,
             downloads: VecDeque::new(),
             target_height: Height(0),
-            max_first_height: Height(0),
             is_proven: false,
             batches_per_range,
             rank_per_batch: view.state.committee().size() as u64,
@@ -98,9 +90,9 @@ impl Stream {
     }
 
     /// Drops the downloads that are obsolete or have failed. Returns whether the stream continues.
-    pub(super) fn update(&mut self, follower: &Follower, view: View) -> bool {
+    pub(super) fn update(&mut self, backlog: &Backlog, view: View) -> bool {
         let chain = view.state.get_chain(self.chain);
-        let known_height = follower.get_known_height(self.chain);
+        let known_height = backlog.get_known_height(self.chain);
         let first_buffered =
             view.intake.list_buffered(self.chain).next().filter(|_| !self.may_be_compacted);
         let last_height =
@@ -110,19 +102,17 @@ impl Stream {
         let uncertified_count = chain.stored_height().count_above(chain.certified_height());
         // One response to a fetch can exceed a range, and a chain gets one per round trip. Without
         // ranges, a follower would never catch up with a sender that is faster than that.
-        let is_far_behind = follower.is_following()
+        let is_far_behind = backlog.is_behind
             && last_height.count_above(chain.stored_height())
                 >= uncertified_count * MIN_MISSING_PER_UNCERTIFIED;
         // A range would repeat batches that this node holds, or that are queued for it. A fetch can
         // leave those out.
-        let has_overlap = (view.peers.is_congested() && !follower.is_following())
+        let has_overlap = (view.peers.is_congested() && !backlog.is_behind)
             || (self.downloads.is_empty()
                 && missing_count < repeated_count * MIN_MISSING_PER_REPEATED)
             || (uncertified_count >= self.batches_per_range && !is_far_behind);
         let is_useful = self.may_be_compacted || !has_overlap;
         self.target_height = if is_useful { last_height } else { Height(0) };
-        self.max_first_height =
-            follower.get_step(self.chain).map_or(Height(u64::MAX), |step| step.range_height);
         self.is_proven = known_height > chain.complete_height();
 
         let first_number = self.get_first_number(view);
@@ -150,8 +140,7 @@ impl Stream {
             && (waiting_count == 0 || chain.pending_bytes() <= committee.limits().window_bytes);
         let exists = index < self.count_missing_ranges(view).max(self.may_be_compacted.into());
         let distance = self.count_batches_before(index, view);
-        let is_due = chain.complete_height() + distance < self.max_first_height;
-        (has_capacity && exists && is_due).then(|| {
+        (has_capacity && exists).then(|| {
             chain
                 .complete_header()
                 .map_or(0, compute_rank)

@@ -12,7 +12,7 @@ use std::time::Duration;
 use self::download::Download;
 use self::restoration::Restoration;
 use self::stream::Stream;
-use super::follower::Follower;
+use super::backlog::Backlog;
 use super::scheduler::Scheduler;
 use crate::replica::outbox::Outbox;
 use crate::replica::view::View;
@@ -54,12 +54,12 @@ impl RangeFetcher {
         &mut self,
         chain: NodeId,
         may_be_compacted: bool,
-        follower: &Follower,
+        backlog: &Backlog,
         view: View,
     ) {
         let stream = self.streams.entry(chain).or_insert_with(|| Stream::new(chain, view));
         stream.may_be_compacted |= may_be_compacted;
-        if stream.update(follower, view) {
+        if stream.update(backlog, view) {
             self.has_input = true;
         } else {
             self.streams.remove(&chain);
@@ -101,13 +101,13 @@ impl RangeFetcher {
 
     pub(super) fn advance(
         &mut self,
-        follower: &Follower,
+        backlog: &Backlog,
         scheduler: &mut Scheduler,
         view: View,
         outbox: &mut Outbox,
     ) {
         self.has_input = false;
-        self.streams.retain(|_, stream| stream.update(follower, view));
+        self.streams.retain(|_, stream| stream.update(backlog, view));
         self.has_progressed &= !self.streams.is_empty();
         for stream in self.streams.values_mut() {
             stream.advance(scheduler, view, outbox);

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::replica::fetch::scheduler::{LIAR_DELAY, REQUEST_TIMEOUT, Scheduler, Subject};
+use crate::replica::dissemination::scheduler::{LIAR_DELAY, REQUEST_TIMEOUT, Scheduler, Subject};
 use crate::replica::outbox::Outbox;
 use crate::replica::view::View;
 use crate::types::ids::{Height, NodeId};

@@ -1,0 +1,498 @@
+//! R1 to R6: who sends batches and acks to whom. It affects only latency and cost, because every
+//! message is signed. No safety rule reads its state.
+//!
+//! Each item is pushed along a fixed path while its receivers have credit, and announced to the other
+//! neighbors. A node pulls whatever peers offer and it lacks, whether that is new, lost or old.
+
+mod ack_puller;
+mod backlog;
+mod backoff;
+mod batch_puller;
+mod certificates;
+mod links;
+mod offers;
+mod overlay;
+mod pusher;
+mod ranges;
+mod refetch;
+mod responder;
+mod scheduler;
+mod subscriptions;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use self::ack_puller::AckPuller;
+use self::backlog::Backlog;
+use self::batch_puller::{BatchPuller, Cause};
+use self::certificates::CertificateFetcher;
+use self::links::Links;
+use self::offers::ROUNDS_PER_ROTATION;
+use self::overlay::Overlay;
+use self::pusher::{Item, Pusher};
+use self::ranges::RangeFetcher;
+use self::refetch::Refetcher;
+use self::responder::Responder;
+use self::scheduler::{REQUEST_TIMEOUT, Scheduler, Subject};
+use self::subscriptions::Subscriptions;
+use super::outbox::{Outbox, OwnMessage};
+use super::peers::Topology;
+use super::view::View;
+use crate::types::ack::VerifiedAck;
+use crate::types::batch::VerifiedBatch;
+use crate::types::counters::Counter;
+use crate::types::ids::{LogIndex, NodeId};
+use crate::types::maintenance::MaintenanceReport;
+use crate::types::output::{Outgoing, Output};
+use crate::types::range::{RangeResponse, RebuildOutcome};
+use crate::wire::link::{Lane, LinkUpdate, NodeLoad};
+use crate::wire::{Fetch, FetchKind, PeerMessage};
+
+/// A node that is relieved of relaying is no longer congested, but would be again as a relay.
+const CONGESTION_HOLD_DURATION: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy)]
+enum Arrival {
+    Push,
+    Pull,
+    /// A pull of what the path of its feed has not brought in time.
+    Repair {
+        requested_at: Duration,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Disseminator {
+    overlay: Overlay,
+    links: Links,
+    pusher: Pusher,
+    responder: Responder,
+    subscriptions: Subscriptions,
+    ack_puller: AckPuller,
+    batch_puller: BatchPuller,
+    certificates: CertificateFetcher,
+    pub(super) ranges: RangeFetcher,
+    pub(super) refetcher: Refetcher,
+    scheduler: Scheduler,
+    backlog: Backlog,
+    congested_until: Duration,
+    /// Whether an offer or a response waits for the next tick.
+    has_pull_input: bool,
+    /// How many more rounds can find anything. An idle node has none.
+    remaining_round_count: usize,
+    round_index: usize,
+    /// From this node to the next peer of the rotating link.
+    rotation_offset: usize,
+    next_round_at: Duration,
+    next_scan_at: Duration,
+    next_fork_check_at: Duration,
+    timeout: Option<Duration>,
+}
+
+impl Disseminator {
+    pub(super) fn new(topology: Topology) -> Self {
+        let node_count = topology.node_count();
+        Self {
+            overlay: Overlay::new(topology),
+            links: Links::new(node_count),
+            pusher: Pusher::default(),
+            responder: Responder::default(),
+            subscriptions: Subscriptions::default(),
+            ack_puller: AckPuller::new(node_count),
+            batch_puller: BatchPuller::new(node_count),
+            certificates: CertificateFetcher::new(node_count),
+            ranges: RangeFetcher::default(),
+            refetcher: Refetcher::default(),
+            scheduler: Scheduler::new(node_count),
+            backlog: Backlog::default(),
+            congested_until: Duration::ZERO,
+            has_pull_input: false,
+            remaining_round_count: 0,
+            round_index: 0,
+            rotation_offset: 0,
+            next_round_at: Duration::ZERO,
+            next_scan_at: Duration::ZERO,
+            next_fork_check_at: Duration::ZERO,
+            timeout: None,
+        }
+    }
+
+    /// Notes that claims, connections or stored heights have changed. The rounds then continue until
+    /// the rotating link has visited every peer.
+    pub(super) fn activate(&mut self) {
+        let node_count = self.overlay.topology.node_count();
+        self.remaining_round_count = node_count.clamp(2 * ROUNDS_PER_ROTATION, 64);
+    }
+
+    /// Takes a new connection to `peer`, or the end of one.
+    pub(super) fn reset_peer(&mut self, peer: NodeId) {
+        self.links.reset_link(peer);
+        self.pusher.remove_subscriber(peer);
+        self.subscriptions.remove_peer(peer);
+        self.activate();
+    }
+
+    pub(super) fn is_behind(&self) -> bool {
+        self.backlog.is_behind
+    }
+
+    pub(super) fn get_lag(&self) -> Duration {
+        self.backlog.lag
+    }
+
+    pub(super) fn get_load(&self) -> NodeLoad {
+        self.links.get_own_load()
+    }
+
+    /// Takes what storage has found missing (G2) or damaged (S1).
+    pub(super) fn handle_maintenance(&mut self, report: &MaintenanceReport) {
+        self.ranges.restoration.set_missing(report.missing_ranges.clone());
+        self.refetcher.handle_damage(&report.damaged);
+        if self.ranges.is_active() {
+            self.activate();
+        }
+    }
+
+    /// Takes a batch after the intake has. `is_new` is whether that now holds its height, and did not.
+    /// Returns whether it is live traffic, which comes over a connection that is in constant use.
+    pub(super) fn handle_batch(
+        &mut self,
+        peer: NodeId,
+        batch: &Arc<VerifiedBatch>,
+        is_new: bool,
+        view: View,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let (header, item) = (batch.header(), Item::Batch(batch));
+        let pull = self.batch_puller.handle_batch(peer, header, is_new, &mut self.scheduler, view);
+        // What is certified on its arrival comes from a range, or is old for other reasons.
+        let is_old =
+            is_new && header.height <= view.state.get_chain(header.sender).certified_height();
+        if !(is_old || self.backlog.is_behind || header.signer() == view.state.node()) {
+            if is_new && self.overlay.topology.has_relays() {
+                self.responder.cache_batch(batch, LogIndex(0));
+            }
+            let arrival = match pull {
+                Some((Cause::Claim, requested_at)) => Arrival::Repair { requested_at },
+                Some(_) => Arrival::Pull,
+                None => Arrival::Push,
+            };
+            self.handle_item((item, peer, is_new), arrival, view, outbox);
+        }
+        let is_link = self.overlay.list_links().any(|link| link == peer);
+        is_link && !is_old && pull.is_none_or(|it| it.0 == Cause::Announcement)
+    }
+
+    /// Takes a peer's ack after the tally has. `is_new` is whether it is its signer's newest.
+    pub(super) fn handle_ack(
+        &mut self,
+        peer: NodeId,
+        ack: &Arc<VerifiedAck>,
+        is_new: bool,
+        view: View,
+        outbox: &mut Outbox,
+    ) {
+        if is_new {
+            self.activate();
+        }
+        let requested_at = view.now.saturating_sub(view.peers.get_bounded_round_trip(peer));
+        let arrival = match self.ack_puller.handle_ack(peer, ack.signer(), is_new, view) {
+            true if self.overlay.is_announcing(peer) => Arrival::Pull,
+            true => Arrival::Repair { requested_at },
+            false => Arrival::Push,
+        };
+        if !self.backlog.is_behind {
+            self.handle_item((Item::Ack(ack), peer, is_new), arrival, view, outbox);
+        }
+    }
+
+    fn handle_item(
+        &mut self,
+        (item, peer, is_new): (Item, NodeId, bool),
+        arrival: Arrival,
+        view: View,
+        outbox: &mut Outbox,
+    ) {
+        let Self { overlay, links, pusher, subscriptions, .. } = self;
+        let feed = item.get_feed();
+        let is_first_exit = overlay.list_exits(feed).next() == Some(view.state.node());
+        let is_unrequested = matches!(arrival, Arrival::Push)
+            && (is_first_exit || subscriptions.get_peer(feed) != Some(peer));
+        match arrival {
+            Arrival::Push | Arrival::Pull => subscriptions.handle_item(item, is_new, links, view),
+            // A neighbor announces what it has, unless it is the signer and has pushed it to an exit.
+            Arrival::Repair { .. } if overlay.is_announcing(peer) && peer != feed.signer => {}
+            Arrival::Repair { .. }
+                if !is_new
+                    || links.get_own_load() != NodeLoad::Normal
+                    || !self.batch_puller.has_budget() => {}
+            Arrival::Repair { requested_at } if subscriptions.is_starting(feed, requested_at) => {}
+            // It answers requests and pushes nothing, so the next repair goes to another peer.
+            Arrival::Repair { .. }
+                if subscriptions.get_peer(feed) == Some(peer) && feed.lane != Lane::Acks =>
+            {
+                self.scheduler.record_delay(peer, REQUEST_TIMEOUT / 2, view.now);
+                links.schedule_tick(peer, view).subscriptions.insert(feed, true);
+            }
+            Arrival::Repair { .. } => {
+                outbox.counters.increment(Counter::FeedSubscribed);
+                subscriptions.subscribe_feed(peer, feed, links, view);
+            }
+        }
+        if is_new {
+            pusher.forward_item((item, peer, is_unrequested), overlay, links, view, outbox);
+        }
+    }
+
+    pub(super) fn handle_link_update(
+        &mut self,
+        peer: NodeId,
+        update: &LinkUpdate,
+        view: View,
+        outbox: &mut Outbox,
+    ) {
+        self.links.handle_update(peer, update, view);
+        for &(feed, is_subscribed) in &update.subscriptions {
+            self.pusher.set_subscription(peer, feed, is_subscribed);
+        }
+        responder::answer_ack_requests(peer, &update.ack_requests, &mut self.links, view, outbox);
+        self.ack_puller.handle_announcements(peer, &update.acks, &self.overlay, view);
+        let has_queue = !self.batch_puller.get_queue_delay(view).is_zero();
+        let offers = &mut self.batch_puller.offers;
+        if self.backlog.is_behind || update.batches.is_empty() {
+            return;
+        }
+        if has_queue {
+            offers.hold_announcements(peer, &update.batches, view);
+            self.activate();
+        } else if offers.insert_announcements(peer, &update.batches, view) {
+            self.has_pull_input = true;
+            self.activate();
+        }
+    }
+
+    pub(super) fn handle_fetch(
+        &mut self,
+        peer: NodeId,
+        fetch: Fetch,
+        view: View,
+        outbox: &mut Outbox,
+    ) {
+        self.responder.answer_fetch(peer, fetch, &mut self.links, view, outbox);
+    }
+
+    /// Takes the end of a response.
+    pub(super) fn handle_fetch_done(
+        &mut self,
+        peer: NodeId,
+        fetch: Fetch,
+        view: View,
+        outbox: &mut Outbox,
+    ) {
+        self.refetcher.handle_done(peer, fetch);
+        let Self { scheduler, backlog, ranges, certificates, .. } = self;
+        let has_progressed = match fetch.kind {
+            FetchKind::Batches => self.batch_puller.handle_done(peer, fetch, scheduler, view),
+            FetchKind::Certificate => certificates.handle_done(peer, fetch, scheduler, view),
+        };
+        let Some(has_progressed) = has_progressed else { return };
+        // G2: an honest peer sends nothing of what it has delivered if it holds only a shard.
+        if !has_progressed
+            && view.tally.get_claims(fetch.chain).delivered[peer.index()] >= fetch.first
+        {
+            ranges.start_stream(fetch.chain, true, backlog, view);
+        }
+        if fetch.kind == FetchKind::Certificate && !ranges.is_covering_gap(fetch.chain, view) {
+            certificates.advance_chain(fetch.chain, backlog, scheduler, view, outbox);
+        }
+        self.has_pull_input = true;
+    }
+
+    pub(super) fn handle_range_response(
+        &mut self,
+        peer: NodeId,
+        response: RangeResponse,
+        view: View,
+    ) {
+        let has_data = !matches!(response, RangeResponse::Absent(_));
+        self.scheduler.handle_response(peer, Subject::Range(response.id()), has_data, view);
+        self.ranges.handle_response(view.now, peer, response, &mut self.scheduler);
+    }
+
+    pub(super) fn handle_rebuild_outcome(
+        &mut self,
+        now: Duration,
+        outcome: RebuildOutcome,
+        outbox: &mut Outbox,
+    ) {
+        self.scheduler.rebuild_count -= 1;
+        let is_rebuilt = outcome.range.is_some();
+        outbox.counters.increment(if is_rebuilt {
+            Counter::RangeRebuilt
+        } else {
+            Counter::RebuildFailed
+        });
+        outbox.counters.check(!outcome.is_corrected, Counter::ShardsCorrected);
+        self.ranges.handle_outcome(now, outcome, &mut self.scheduler);
+    }
+
+    pub(super) fn get_timeout(&self) -> Option<Duration> {
+        self.timeout
+    }
+
+    pub(super) fn advance(&mut self, view: View, outbox: &mut Outbox) {
+        self.refetcher.advance(&self.scheduler, view, outbox);
+        while let Some(message) = outbox.poll_own_message() {
+            self.send_own_message(message, view, outbox);
+        }
+        // A backlogged node reads nothing from its peers, so its gaps mean nothing.
+        let can_request = !outbox.is_backlogged();
+        if self.remaining_round_count > 0 && view.now >= self.next_round_at {
+            self.next_round_at = view.now + view.timing.round;
+            if can_request {
+                self.run_round(view, outbox);
+            }
+        }
+        let Self { scheduler, backlog, ranges, batch_puller, links, .. } = self;
+        if ranges.has_input {
+            ranges.advance(backlog, scheduler, view, outbox);
+        }
+        let mut has_requests = false;
+        if can_request && links.is_tick_due(view, outbox) {
+            self.ack_puller.advance(backlog.is_behind, links, view, outbox);
+            if std::mem::take(&mut self.has_pull_input) {
+                let is_covered = |chain| ranges.is_covering_gap(chain, view);
+                has_requests = batch_puller.advance(backlog, is_covered, scheduler, view, outbox);
+            }
+        }
+        self.update_load(view);
+        self.links.send_writes(has_requests, view, outbox);
+
+        let tick_at = self.links.get_tick_time(view).max(view.now + view.timing.tick / 2);
+        let timeouts = [
+            self.links.get_timeout(),
+            self.refetcher.get_timeout(),
+            (self.remaining_round_count > 0).then_some(self.next_round_at),
+            self.has_pull_input.then_some(tick_at),
+            self.ack_puller.get_timeout().map(|time| time.max(tick_at)),
+        ];
+        self.timeout = timeouts.into_iter().flatten().min();
+    }
+
+    fn send_own_message(&mut self, message: OwnMessage, view: View, outbox: &mut Outbox) {
+        let item = match &message {
+            OwnMessage::Batch(batch, index) => {
+                if self.overlay.topology.has_relays() {
+                    self.responder.cache_batch(batch, *index);
+                }
+                (Item::Batch(batch), Outgoing::Batch(*index))
+            }
+            OwnMessage::Ack(ack) => {
+                (Item::Ack(ack), Outgoing::Message(PeerMessage::Ack(ack.clone())))
+            }
+            // It makes up for any frame that an idle committee has lost.
+            OwnMessage::RepeatedAck(ack) => {
+                self.remaining_round_count = self.remaining_round_count.max(1);
+                let outgoing = Outgoing::Message(PeerMessage::Ack(ack.clone()));
+                return outbox.push_output(Output::Broadcast(outgoing));
+            }
+        };
+        self.activate();
+        self.pusher.push_own_item(item, &self.overlay, &mut self.links, view, outbox);
+    }
+
+    fn update_load(&mut self, view: View) {
+        if view.peers.is_congested() {
+            self.congested_until = view.now + CONGESTION_HOLD_DURATION;
+            self.subscriptions.cancel_all(&mut self.links, view);
+        }
+        let load = match self.backlog.is_behind {
+            true => NodeLoad::Behind,
+            false if view.now < self.congested_until => NodeLoad::Congested,
+            false => NodeLoad::Normal,
+        };
+        self.links.set_own_load(load, view);
+    }
+
+    fn run_round(&mut self, view: View, outbox: &mut Outbox) {
+        self.remaining_round_count -= 1;
+        self.round_index += 1;
+        // A node that is behind saves its CPU time for the backlog, and so requests that in large steps.
+        if !self.backlog.is_behind || self.round_index.is_multiple_of(ROUNDS_PER_ROTATION) {
+            self.announce_acks(view);
+            self.batch_puller.offers.sample_claims(&self.overlay, self.backlog.is_behind, view);
+        }
+        self.batch_puller.promote_claims(view);
+        for (peer, subject) in self.scheduler.expire_requests(view, outbox) {
+            match subject {
+                Subject::Batches(chain, first) => {
+                    self.batch_puller.handle_timeout(peer, chain, first, view)
+                }
+                Subject::Certificate(chain) => self.certificates.finish_request(peer, chain, view),
+                Subject::Range(id) => self.ranges.handle_timeout(peer, id),
+            }
+        }
+        let is_scan_due = view.now >= self.next_scan_at;
+        let has_work = (is_scan_due && self.scan_claims(view, outbox))
+            || !self.batch_puller.offers.is_empty()
+            || self.scheduler.has_requests()
+            || self.backlog.is_active()
+            || self.ranges.is_active()
+            || self.certificates.is_active();
+        self.has_pull_input |=
+            self.batch_puller.has_pulls() || !self.batch_puller.offers.chains.is_empty();
+        if has_work {
+            self.remaining_round_count = self.remaining_round_count.max(ROUNDS_PER_ROTATION);
+        }
+    }
+
+    /// Sends the versions of all acks to the partners, and to the next peers of the rotating link.
+    fn announce_acks(&mut self, view: View) {
+        let (committee, own_node) = (view.state.committee(), view.state.node());
+        let get_version =
+            |signer| Some((signer, view.tally.get_newest_ack(signer)?.statement.version()));
+        let count = committee.period_factor() as usize;
+        let offsets = self.rotation_offset..self.rotation_offset + count;
+        self.rotation_offset = offsets.end % committee.size();
+        let rotating =
+            offsets.map(|it| NodeId(((own_node.index() + it) % committee.size()) as u16));
+        let partners = self.overlay.partners.iter().filter(|_| self.overlay.topology.has_relays());
+        for peer in rotating.chain(partners.copied()).filter(|&peer| view.peers[peer].is_connected)
+        {
+            let write = self.links.schedule_write(peer, view.now + view.timing.get_echo_delay());
+            write.announced_acks = committee.node_ids().filter_map(get_version).collect();
+        }
+    }
+
+    /// Reads every node's claims. Returns whether a fork remains to be exposed.
+    fn scan_claims(&mut self, view: View, outbox: &mut Outbox) -> bool {
+        let Self { scheduler, backlog, ranges, .. } = self;
+        self.next_scan_at = view.now + view.timing.scan_interval;
+        let was_behind = backlog.is_behind;
+        backlog.scan_claims(view);
+        outbox.counters.check(was_behind || !backlog.is_behind, Counter::FellBehind);
+        let window_batches = view.state.committee().limits().window_batches;
+        for chain in view.state.committee().node_ids() {
+            // Such a chain lacks at least one whole range.
+            if backlog.get_known_height(chain)
+                > view.state.get_chain(chain).stored_height() + window_batches
+            {
+                ranges.start_stream(chain, false, backlog, view);
+            }
+        }
+        ranges.advance(backlog, scheduler, view, outbox);
+        let is_covered = |chain| ranges.is_covering_gap(chain, view);
+        self.certificates.scan_claims(backlog, is_covered, scheduler, view, outbox);
+        if backlog.lag < view.timing.max_live_lag / 2 && !scheduler.has_bulk_requests() {
+            scheduler.forget_response_times();
+        }
+        // Comparing every tip with the stored branch costs a cache miss for each, so it is rarer.
+        if view.now < self.next_fork_check_at && self.remaining_round_count > 0 {
+            return false;
+        }
+        self.next_fork_check_at = view.now + 2 * view.timing.stall_timeout;
+        let chains = view.state.committee().node_ids();
+        chains.filter(|&chain| self.batch_puller.probe_fork(chain, scheduler, view, outbox)).count()
+            > 0
+    }
+}

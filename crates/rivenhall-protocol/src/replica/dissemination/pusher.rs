@@ -1,0 +1,257 @@
+//! R6: pushes each new batch and ack along the path of its feed, and announces it to the other
+//! neighbors. A peer without credit is skipped: an exit or entry for the next one, and any other peer
+//! with an announcement.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::links::{Credit, Links};
+use super::overlay::Overlay;
+use crate::replica::outbox::Outbox;
+use crate::replica::view::View;
+use crate::types::ack::VerifiedAck;
+use crate::types::batch::VerifiedBatch;
+use crate::types::counters::Counter;
+use crate::types::ids::NodeId;
+use crate::types::output::{Outgoing, Output};
+use crate::wire::link::{Feed, Lane, NodeLoad};
+
+/// How many exits push an item to each other region. A second copy of the batches hides a slow or
+/// failing entry at once, and doubles the bytes across regions. Raise it where those cost nothing:
+/// `journal/dissemination.md` has what it gains.
+const BATCH_COPY_COUNT: usize = 1;
+const ACK_COPY_COUNT: usize = 2;
+
+#[derive(Clone, Copy)]
+pub(super) enum Item<'a> {
+    Batch(&'a Arc<VerifiedBatch>),
+    Ack(&'a Arc<VerifiedAck>),
+}
+
+impl Item<'_> {
+    pub(super) fn get_feed(self) -> Feed {
+        match self {
+            Self::Batch(batch) => Feed::from_header(batch.header()),
+            Self::Ack(ack) => Feed { signer: ack.signer(), lane: Lane::Acks },
+        }
+    }
+
+    /// Rises along a feed, within one incarnation.
+    pub(super) fn get_number(self) -> u64 {
+        match self {
+            Self::Batch(batch) => batch.header().height.0,
+            Self::Ack(ack) => ack.statement.counter,
+        }
+    }
+
+    /// Whether the ack of `peer` shows that it has this batch.
+    fn is_acked_by(self, peer: NodeId, view: View) -> bool {
+        matches!(self, Self::Batch(batch)
+            if view.tally.get_claims(batch.header().sender).acked[peer.index()] >= batch.header().height)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Pusher {
+    subscribers: BTreeSet<(Feed, NodeId)>,
+    next_lagging_ack_at: Duration,
+}
+
+/// The peers that get one item.
+#[derive(Default)]
+struct Receivers {
+    pushed: Vec<NodeId>,
+    announced: Vec<NodeId>,
+}
+
+impl Receivers {
+    fn add_peer(&mut self, peer: NodeId, is_pushed: bool, view: View) {
+        if view.peers[peer].is_connected {
+            if is_pushed { &mut self.pushed } else { &mut self.announced }.push(peer);
+        }
+    }
+
+    fn add_entries(&mut self, overlay: &Overlay, links: &mut Links, view: View) {
+        for &partner in &overlay.partners {
+            let entry = select_relay(overlay.list_entries(partner), links, view);
+            let is_pushed = entry.is_some() || links.can_push(partner, view);
+            self.add_peer(entry.unwrap_or(partner), is_pushed, view);
+        }
+    }
+}
+
+/// The first of `candidates` with credit, or the second if only the first is congested. Searching
+/// further would move the feeds of an overloaded region to its last healthy node.
+fn select_relay(
+    candidates: impl Iterator<Item = NodeId>,
+    links: &mut Links,
+    view: View,
+) -> Option<NodeId> {
+    let (own_node, own_load) = (view.state.node(), links.get_own_load());
+    let is_congested =
+        |node| NodeLoad::Normal != if node == own_node { own_load } else { view.peers[node].load };
+    let mut candidates = candidates
+        .filter(|&node| node == own_node || links.request_credit(node, view) == Credit::Relay);
+    let first = candidates.next()?;
+    let second = is_congested(first).then(|| candidates.next()).flatten();
+    second.filter(|&node| !is_congested(node)).or(Some(first))
+}
+
+fn announce_item(item: Item, peer: NodeId, links: &mut Links, view: View) {
+    if view.peers[peer].load == NodeLoad::Behind {
+        return;
+    }
+    let write = links.schedule_tick(peer, view);
+    match item {
+        Item::Batch(it) => write.announced_batches.push((it.header().sender, it.header().height)),
+        Item::Ack(ack) => _ = write.announced_acks.insert(ack.signer(), ack.statement.version()),
+    }
+}
+
+impl Pusher {
+    pub(super) fn set_subscription(&mut self, peer: NodeId, feed: Feed, is_subscribed: bool) {
+        if is_subscribed {
+            self.subscribers.insert((feed, peer));
+        } else {
+            self.subscribers.remove(&(feed, peer));
+        }
+    }
+
+    pub(super) fn remove_subscriber(&mut self, peer: NodeId) {
+        self.subscribers.retain(|&(_, subscriber)| subscriber != peer);
+    }
+
+    fn add_subscribers(
+        &self,
+        feed: Feed,
+        receivers: &mut Receivers,
+        links: &mut Links,
+        view: View,
+    ) {
+        for &(_, peer) in self.subscribers.range((feed, NodeId(0))..=(feed, NodeId(u16::MAX))) {
+            if !receivers.pushed.contains(&peer) && links.can_push(peer, view) {
+                receivers.announced.retain(|&it| it != peer);
+                receivers.pushed.push(peer);
+            }
+        }
+    }
+
+    /// `outgoing` sends `item`, which this node has just signed.
+    pub(super) fn push_own_item(
+        &mut self,
+        (item, outgoing): (Item, Outgoing),
+        overlay: &Overlay,
+        links: &mut Links,
+        view: View,
+        outbox: &mut Outbox,
+    ) {
+        let (feed, mut receivers) = (item.get_feed(), Receivers::default());
+        let is_striped = matches!(feed.lane, Lane::Stripe(_)) && overlay.topology.has_relays();
+        let exit =
+            is_striped.then(|| select_relay(overlay.list_exits(feed), links, view)).flatten();
+        if let Some(exit) = exit.filter(|&exit| exit != feed.signer) {
+            receivers.pushed.push(exit);
+        } else if feed.lane == Lane::Acks && !overlay.topology.has_relays() {
+            // A newer ack replaces a queued one, so these need no credit.
+            for peer in overlay.list_links() {
+                receivers.add_peer(peer, view.peers[peer].load != NodeLoad::Behind, view);
+            }
+        } else {
+            receivers.add_entries(overlay, links, view);
+            // A neighbor that is pushed a stripe by its signer takes itself for the exit.
+            for &peer in &overlay.neighbors {
+                receivers.add_peer(peer, !is_striped && links.can_push(peer, view), view);
+            }
+        }
+        self.add_subscribers(feed, &mut receivers, links, view);
+        // R5: the links of a node that is behind are full of its backlog.
+        if feed.lane == Lane::Acks && view.now >= self.next_lagging_ack_at {
+            self.next_lagging_ack_at = view.now + view.timing.lagging_ack_interval;
+            let peers = view.peers.connected_ids();
+            receivers
+                .pushed
+                .extend(peers.filter(|&peer| view.peers[peer].load == NodeLoad::Behind));
+        }
+        receivers.announced.iter().for_each(|&peer| announce_item(item, peer, links, view));
+        links.handle_own_message(&receivers.pushed, view);
+        if receivers.pushed.len() + 1 == view.peers.count_reachable() {
+            return outbox.push_output(Output::Broadcast(outgoing));
+        }
+        for peer in receivers.pushed {
+            outbox.push_output(Output::Send(peer, outgoing.clone()));
+        }
+    }
+
+    /// `item` came from `source`, and must be new. `is_unrequested` is whether this node has neither
+    /// pulled it nor subscribed to it.
+    pub(super) fn forward_item(
+        &self,
+        (item, source, is_unrequested): (Item, NodeId, bool),
+        overlay: &Overlay,
+        links: &mut Links,
+        view: View,
+        outbox: &mut Outbox,
+    ) {
+        let (feed, mut receivers) = (item.get_feed(), Receivers::default());
+        let (own_node, is_local) = (view.state.node(), overlay.topology.is_local(feed.signer));
+        let is_exit = matches!(feed.lane, Lane::Stripe(_))
+            && (is_unrequested && source == feed.signer)
+            && overlay.is_announcing(source);
+        let copy_count = if feed.lane == Lane::Acks { ACK_COPY_COUNT } else { BATCH_COPY_COUNT };
+        let is_backup_exit = (is_local && overlay.topology.has_relays())
+            && overlay.list_exits(feed).take(copy_count).skip(1).any(|exit| exit == own_node);
+        if is_exit || is_backup_exit {
+            receivers.add_entries(overlay, links, view);
+        }
+        let remote_count = receivers.pushed.len();
+        // Only one node of a region pushes an item there, whatever liars send to the others.
+        let is_pushing = is_exit || (overlay.is_entry(feed) && !overlay.topology.is_local(source));
+        let is_receiver =
+            |peer: &NodeId| ![source, feed.signer].contains(peer) && !item.is_acked_by(*peer, view);
+        // A congested node offers only what its region may have no other copy of.
+        let is_relaying = overlay.topology.has_relays()
+            && (is_exit
+                || !overlay.topology.is_local(source)
+                || links.get_own_load() == NodeLoad::Normal
+                || !overlay.is_full_mesh());
+        let neighbors = overlay.neighbors.iter().copied().filter(|_| is_relaying);
+        for peer in neighbors.filter(is_receiver) {
+            receivers.add_peer(peer, is_pushing && links.can_push(peer, view), view);
+        }
+        self.add_subscribers(feed, &mut receivers, links, view);
+        receivers.announced.iter().for_each(|&peer| announce_item(item, peer, links, view));
+        for (index, peer) in
+            receivers.pushed.into_iter().enumerate().filter(|it| is_receiver(&it.1))
+        {
+            let deadline = match feed.lane {
+                _ if index >= remote_count => links.get_write_time(peer, view),
+                // It shares the write of this node's next ack.
+                Lane::Acks => view.now + view.timing.get_echo_delay(),
+                _ if is_exit => view.now,
+                _ => links.get_tick_time(view),
+            };
+            queue_item(item, peer, deadline, links, outbox);
+        }
+    }
+}
+
+fn queue_item(
+    item: Item,
+    peer: NodeId,
+    deadline: Duration,
+    links: &mut Links,
+    outbox: &mut Outbox,
+) {
+    let write = links.schedule_write(peer, deadline);
+    match item {
+        Item::Batch(batch) => {
+            outbox.counters.increment(Counter::BatchRelayed);
+            write.push_batch(batch);
+        }
+        Item::Ack(ack) => {
+            outbox.counters.increment(Counter::AckRelayed);
+            write.acks.insert(ack.signer(), Arc::clone(ack));
+        }
+    }
+}
