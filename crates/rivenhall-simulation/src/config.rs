@@ -36,12 +36,6 @@ pub(crate) struct Config {
 }
 
 impl Config {
-    /// Whether a commit is one step that takes one sync time. That suffices for a run without faults,
-    /// whose syncs are too short to overlap.
-    pub(crate) fn has_atomic_commits(&self) -> bool {
-        self.fault_duration.is_zero()
-    }
-
     /// For a load whose payloads are divided by `divisor`. Stable data is deleted at once.
     pub(crate) fn divide_sizes(&mut self, divisor: u32) {
         let Limits { max_payload_bytes, max_batch_bytes, window_bytes, range_bytes, .. } =

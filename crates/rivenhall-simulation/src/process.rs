@@ -188,11 +188,8 @@ fn route_output(world: &mut World, id: ProcessId, output: Output) {
 
 /// The records stay in the replica until their commit is due. Returns the time until then.
 fn start_commit(world: &mut World, id: ProcessId) -> Option<Duration> {
-    let (now, is_atomic) = (world.now, world.config.has_atomic_commits());
+    let now = world.now;
     let process = world.get_process(id);
-    if is_atomic && process.commit_schedule.is_committing() {
-        return None;
-    }
     let due_at = process.commit_schedule.get_next_start(process.replica.get_commit_interval()?)?;
     if now < due_at {
         return Some(due_at - now);
@@ -208,8 +205,7 @@ fn start_commit(world: &mut World, id: ProcessId) -> Option<Duration> {
     process.disk_busy_until = process.disk_busy_until.max(now) + write_time;
     process.queued_records.extend(records);
     // Always another task, because a failure ends the process.
-    let delay = if is_atomic { draw_sync_times(world, id).iter().sum() } else { Duration::ZERO };
-    world.schedule_task(id, delay, move |world| write_records(world, id));
+    world.schedule_task(id, Duration::ZERO, move |world| write_records(world, id));
     None
 }
 
@@ -229,9 +225,7 @@ fn write_records(world: &mut World, id: ProcessId) {
     }
     let synced_index = world.get_process(id).writer.get_synced_index();
     world.machines[id.machine].log.start_commit(&records, synced_index);
-    let is_atomic = world.config.has_atomic_commits();
-    let writer = &mut world.get_process(id).writer;
-    let result = if is_atomic { writer.commit(records) } else { writer.start_commit(records) };
+    let result = world.get_process(id).writer.start_commit(records);
     handle_writer_result(world, id, result);
 }
 
