@@ -12,6 +12,7 @@ use rivenhall_protocol::{BlockLayout, PeerMessage};
 use crate::network::{
     FRAME_OVERHEAD_BYTES, Frame, Transmission, count_body_bytes, schedule_arrival,
 };
+use crate::random::Random;
 use crate::tcp::TcpModel;
 use crate::world::World;
 
@@ -39,7 +40,7 @@ impl DatagramPath {
     }
 
     pub(crate) fn admits_frame(&self, frame: &Frame) -> bool {
-        self.was_busy && matches!(frame, Ok(PeerMessage::Ack(_) | PeerMessage::Batch(_)))
+        self.was_busy && frame.as_ref().is_ok_and(PeerMessage::is_datagram_eligible)
     }
 }
 
@@ -60,12 +61,23 @@ fn send_block(world: &mut World, source: usize, destination: usize, model: TcpMo
         frame => FRAME_OVERHEAD_BYTES + count_body_bytes(frame),
     };
     let size_bytes = BlockLayout::MAX_BYTES.min(block.iter().map(get_size_bytes).sum());
-    let layout = BlockLayout::new(size_bytes, model.packet_bytes, model.loss_probability);
+    let (layout, is_restored) = draw_block(size_bytes, model, &mut world.random);
     let packet_count = usize::from(layout.fragment_count());
     world.network.traffic.cross_region_packet_count += packet_count;
     world.network.traffic.cross_region_bytes += packet_count * layout.fragment_bytes();
-    let losses = (0..packet_count).filter(|_| world.random.random_bool(model.loss_probability));
-    if losses.count() <= layout.parity_count.into() {
+    if is_restored {
         block.into_iter().for_each(|it| schedule_arrival(world, latency, it));
     }
+}
+
+/// The layout of a block, and whether enough of its fragments arrive.
+pub(crate) fn draw_block(
+    size_bytes: usize,
+    model: TcpModel,
+    random: &mut Random,
+) -> (BlockLayout, bool) {
+    let layout = BlockLayout::new(size_bytes, model.packet_bytes, model.loss_probability);
+    let losses =
+        (0..layout.fragment_count()).filter(|_| random.random_bool(model.loss_probability));
+    (layout, losses.count() <= layout.parity_count.into())
 }

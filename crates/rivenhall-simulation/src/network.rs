@@ -259,6 +259,9 @@ pub(crate) fn send_frame(world: &mut World, source: ProcessId, peer: NodeId, fra
     }
     let sent_at = model.map_or(world.now, |model| {
         let size_bytes = FRAME_OVERHEAD_BYTES + count_body_bytes(&frame);
+        if matches!(frame, Ok(PeerMessage::Batch(_))) && !world.network.is_writing_response {
+            link.stream.padding_started_at.get_or_insert(world.now);
+        }
         link.stream.send_bytes(
             world.now,
             size_bytes,

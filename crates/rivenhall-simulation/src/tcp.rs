@@ -1,6 +1,5 @@
 //! What TCP adds to the latency of a link across regions: slow start, a limit on the bytes in
-//! flight, and retransmissions. As with BBR, loss does not shrink the window. It omits the padding with
-//! which a node opens its windows, so every first use is as slow as one right after a connection.
+//! flight, and retransmissions. As with BBR, neither loss nor an idle period shrinks the window.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,6 +14,8 @@ const INITIAL_PACKET_COUNT: usize = 10;
 /// Its initial receive window, and its largest send buffer, without the node's socket options.
 const INITIAL_WINDOW_BYTES: usize = 128 << 10;
 const MAX_WINDOW_BYTES: usize = 4 << 20;
+/// Per round trip, while a node sends padding.
+const PADDING_GROWTH_FACTOR: f64 = 5.0 / 3.0;
 /// Beyond the round trip: until later packets have revealed a loss.
 const LOSS_DETECTION_DELAY: Duration = Duration::from_millis(15);
 
@@ -25,6 +26,12 @@ pub struct TcpModel {
     pub loss_probability: f64,
     /// Whether live batches and acks take datagrams with parity instead, if there is loss.
     pub uses_parity: bool,
+}
+
+impl TcpModel {
+    fn get_initial_window_bytes(self) -> usize {
+        INITIAL_WINDOW_BYTES.min(INITIAL_PACKET_COUNT * self.packet_bytes)
+    }
 }
 
 /// One direction of a connection.
@@ -38,9 +45,17 @@ pub(crate) struct TcpStream {
     sent_at: Duration,
     /// The space in the packet that was sent then.
     packet_remaining_bytes: usize,
+    /// When the first batch was written, which starts the padding that opens the window.
+    pub(crate) padding_started_at: Option<Duration>,
 }
 
 impl TcpStream {
+    /// As after a long period of light load.
+    pub(crate) fn with_open_window() -> Self {
+        let padding_started_at = Some(Duration::ZERO);
+        Self { window_growth_bytes: MAX_WINDOW_BYTES, padding_started_at, ..Self::default() }
+    }
+
     /// Returns when the last packet that the receiver needs is sent.
     pub(crate) fn send_bytes(
         &mut self,
@@ -53,6 +68,13 @@ impl TcpStream {
     ) -> Duration {
         let mut completed_at = now;
         traffic.cross_region_bytes += size_bytes;
+        if let Some(started_at) = self.padding_started_at {
+            let round_count = now.saturating_sub(started_at).div_duration_f64(round_trip).floor();
+            let factor = PADDING_GROWTH_FACTOR.powf(round_count) - 1.0;
+            let growth_bytes = (model.get_initial_window_bytes() as f64 * factor) as usize;
+            self.window_growth_bytes =
+                self.window_growth_bytes.max(growth_bytes.min(MAX_WINDOW_BYTES));
+        }
         while size_bytes > 0 {
             let mut sent_at = self.wait_for_window(now.max(self.sent_at), model);
             if std::mem::replace(&mut self.sent_at, sent_at) < sent_at
@@ -76,9 +98,9 @@ impl TcpStream {
 
     /// Returns the first time from `time` on at which the window has space.
     fn wait_for_window(&mut self, mut time: Duration, model: TcpModel) -> Duration {
-        let initial_bytes = INITIAL_WINDOW_BYTES.min(INITIAL_PACKET_COUNT * model.packet_bytes);
         while let Some(&(size_bytes, acknowledged_at)) = self.in_flight.front()
-            && let window_bytes = initial_bytes + self.window_growth_bytes
+            && let window_bytes =
+                MAX_WINDOW_BYTES.min(model.get_initial_window_bytes() + self.window_growth_bytes)
             && (acknowledged_at <= time || self.in_flight_bytes >= window_bytes)
         {
             if window_bytes < MAX_WINDOW_BYTES.min(2 * self.in_flight_bytes) {

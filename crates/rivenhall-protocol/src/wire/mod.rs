@@ -155,6 +155,11 @@ pub fn encode_shard(shard: &Shard, proof: Option<&RangeProof>) -> Encoded {
 }
 
 impl PeerMessage {
+    /// Whether it may cross regions in a datagram with parity, instead of waiting behind a lost segment.
+    pub fn is_datagram_eligible(&self) -> bool {
+        matches!(self, Self::Ack(_) | Self::Batch(_) | Self::Link(_))
+    }
+
     pub fn encode(&self) -> Encoded {
         match self {
             Self::Batch(batch) => encode_batch(batch.signed_header(), batch.body()),

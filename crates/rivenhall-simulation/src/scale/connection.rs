@@ -3,18 +3,22 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use rivenhall_protocol::{MAX_REQUESTS_PER_PEER, NodeId, Outgoing, PeerMessage, SendQueue};
+use rivenhall_protocol::{
+    BlockLayout, MAX_REQUESTS_PER_PEER, NodeId, Outgoing, PeerMessage, SendQueue,
+};
 
 use super::node::{Node, Task};
-use super::{Role, World, cost};
+use super::{Role, World, cost, is_partner};
+use crate::datagram::draw_block;
 use crate::network::Traffic;
-use crate::tcp::{TcpModel, TcpStream};
+use crate::tcp::TcpStream;
 
 const MAX_BUNDLE_LENGTH: usize = 64;
 const MAX_BUNDLE_BYTES: usize = 1 << 20;
 const SOCKET_BUFFER_BYTES: usize = 8 << 20;
 const WINDOW_UPDATE_BYTES: usize = 1 << 20;
-const PACKET_BYTES: usize = 60_000;
+/// From a connection's first batch until its first datagram probe is answered.
+const DATAGRAM_START_DELAY: Duration = Duration::from_secs(1);
 
 pub(super) struct Frame {
     pub(super) message: PeerMessage,
@@ -22,6 +26,8 @@ pub(super) struct Frame {
     /// Its arrival time on an idle connection.
     pub(super) expected_at_us: u64,
     is_first_of_write: bool,
+    /// What its datagrams cost the receiver beyond a TCP segment. `None` if it took TCP.
+    datagram_cost_us: Option<f64>,
 }
 
 pub(super) enum Segment {
@@ -47,6 +53,14 @@ pub(super) struct Connection {
     ack_sent_at_us: u64,
     stream: TcpStream,
     last_arrival_us: u64,
+}
+
+impl Connection {
+    pub(super) fn new(node: usize, peer: usize, world: &World) -> Self {
+        let is_warm = is_partner(node, peer, world.regions) && !world.run.cold;
+        let stream = if is_warm { TcpStream::with_open_window() } else { TcpStream::default() };
+        Self { stream, ..Self::default() }
+    }
 }
 
 impl Node {
@@ -89,7 +103,8 @@ impl Node {
             bundle_bytes += frame.size_bytes;
             bundle.push(frame);
         }
-        connection.unreported_bytes += bundle_bytes;
+        let segments = bundle.iter().filter(|frame| frame.datagram_cost_us.is_none());
+        connection.unreported_bytes += segments.map(|frame| frame.size_bytes).sum::<usize>();
         connection.is_reader_queued = !connection.unread.is_empty();
         self.run_queue.extend(connection.is_reader_queued.then_some(Task::Read(peer)));
         if connection.unreported_bytes >= WINDOW_UPDATE_BYTES {
@@ -101,6 +116,7 @@ impl Node {
         let write_count = bundle.iter().filter(|it| it.is_first_of_write).count() as f64;
         self.charge_time(cost::SOCKET_OPERATION_US * (1.0 + write_count) / 2.0);
         self.charge_time(bundle_bytes as f64 * cost::BYTE_US);
+        self.charge_time(bundle.iter().filter_map(|frame| frame.datagram_cost_us).sum());
         // Only each signer's last ack of a bundle is verified.
         let get_counter = |frame: &Frame| match &frame.message {
             PeerMessage::Ack(ack) => Some((ack.signer(), ack.statement.counter)),
@@ -176,33 +192,57 @@ impl Node {
         if connection.unwritten.is_empty() {
             connection.unwritten.extend(std::mem::take(&mut connection.send_queue).into_messages());
         }
-        let (mut frames, mut written_bytes) = (Vec::new(), 0);
+        let (model, started_at) = (world.get_tcp_model(), Duration::from_micros(started_at_us));
+        let has_datagrams = (model.uses_parity && world.is_remote(self.index, peer))
+            && (connection.stream.padding_started_at)
+                .is_some_and(|time| started_at >= time + DATAGRAM_START_DELAY);
+        let (mut frames, mut block, mut written_bytes) = (Vec::new(), Vec::new(), 0);
         while self.connections[peer].unread_at_peer_bytes < SOCKET_BUFFER_BYTES
             && written_bytes < MAX_BUNDLE_BYTES
+            && let is_live = !self.connections[peer].unwritten.is_empty()
             && let Some(message) = self.take_message(peer, world)
         {
             if self.is_withheld(&message, world) {
                 continue;
             }
-            let size_bytes = self.measure_frame(peer, &message, started_at_us, world);
+            if is_live && matches!(message, PeerMessage::Batch(_)) {
+                self.connections[peer].stream.padding_started_at.get_or_insert(started_at);
+            }
+            let is_datagram = has_datagrams && is_live && message.is_datagram_eligible();
+            let size_bytes = match is_datagram {
+                true => cost::count_frame_bytes(&message, 1.0, &world.committee),
+                false => self.measure_frame(peer, &message, started_at_us, world),
+            };
             let send_us = cost::compute_send_us(&message, &world.committee);
             self.charge_time(send_us + size_bytes as f64 * cost::BYTE_US);
-            let arrival_us = self.transmit_bytes(peer, size_bytes, started_at_us, world) + delay_us;
-            let (expected_at_us, is_first_of_write) = (started_at_us + delay_us, frames.is_empty());
-            let frame = Frame { message, size_bytes, expected_at_us, is_first_of_write };
-            frames.push((arrival_us, frame));
+            let frame = Frame {
+                message,
+                size_bytes,
+                expected_at_us: started_at_us + delay_us,
+                is_first_of_write: written_bytes == 0,
+                datagram_cost_us: is_datagram.then_some(0.0),
+            };
             written_bytes += size_bytes;
+            if is_datagram {
+                block.push(frame);
+            } else {
+                let sent_at_us = self.transmit_bytes(peer, size_bytes, started_at_us, world);
+                frames.push((sent_at_us + delay_us, frame));
+            }
         }
-        if frames.is_empty() {
+        if written_bytes == 0 {
             return;
         }
         // The frames of one write that fit in a packet arrive together.
-        let (mut packet_bytes, mut packet_time_us) = (PACKET_BYTES, 0);
+        let (mut packet_bytes, mut packet_time_us) = (model.packet_bytes, 0);
         for (arrival_us, frame) in frames.iter_mut().rev() {
-            if packet_bytes >= PACKET_BYTES {
+            if packet_bytes >= model.packet_bytes {
                 (packet_bytes, packet_time_us) = (0, *arrival_us);
             }
             (packet_bytes, *arrival_us) = (packet_bytes + frame.size_bytes, packet_time_us);
+        }
+        if self.transmit_block(&mut block, world) {
+            frames.extend(block.into_iter().map(|frame| (self.now_us as u64 + delay_us, frame)));
         }
         for (arrival_us, frame) in frames {
             self.send_segment(peer, arrival_us, Segment::Frame(frame), world);
@@ -211,6 +251,20 @@ impl Node {
         self.usage.sent_bytes += written_bytes;
         self.charge_time(cost::SOCKET_OPERATION_US);
         self.wake_writer(peer);
+    }
+
+    /// Returns whether it arrives.
+    fn transmit_block(&mut self, block: &mut [Frame], world: &World) -> bool {
+        let size_bytes = BlockLayout::MAX_BYTES.min(block.iter().map(|it| it.size_bytes).sum());
+        let Some(first_frame) = block.first_mut() else { return false };
+        let (layout, is_restored) = draw_block(size_bytes, world.get_tcp_model(), &mut self.random);
+        let parity_bytes = usize::from(layout.parity_count) * layout.fragment_bytes();
+        let cost_us = f64::from(layout.fragment_count() - 1) * cost::DATAGRAM_US
+            + parity_bytes as f64 * cost::BYTE_US;
+        first_frame.datagram_cost_us = Some(cost_us);
+        self.usage.parity_bytes += parity_bytes;
+        self.charge_time(cost_us);
+        is_restored
     }
 
     /// The dictionary of tips lacks those of the time since the connection's last ack.
@@ -241,12 +295,11 @@ impl Node {
         connection.unread_at_peer_bytes += size_bytes;
         let mut sent_at_us = self.now_us as u64;
         if world.is_remote(self.index, peer) {
-            let loss_probability = world.run.loss_percent / 100.0;
             let sent_at = connection.stream.send_bytes(
                 Duration::from_micros(started_at_us),
                 size_bytes,
                 Duration::from_micros(2 * world.regions.get_delay_us(self.index, peer)),
-                TcpModel { packet_bytes: PACKET_BYTES, loss_probability, uses_parity: false },
+                world.get_tcp_model(),
                 &mut self.random,
                 &mut Traffic::default(),
             );

@@ -4,6 +4,8 @@
 use rivenhall_protocol::{Committee, PeerMessage, RangeResponse, VerifiedBatch};
 
 pub(super) const SOCKET_OPERATION_US: f64 = 100.0;
+/// Estimated: sending or receiving one more datagram after the first of a write.
+pub(super) const DATAGRAM_US: f64 = 15.0;
 pub(super) const RESPONSE_LOAD_US: f64 = 50.0;
 /// For receiving a byte, for sending it, and for logging and serving a new one.
 pub(super) const BYTE_US: f64 = 0.003;

@@ -2,7 +2,7 @@
 //! threads. The result depends only on the arguments, except for the replica's measured time.
 //!
 //! Nodes share verified batches and acks and have no store, so payloads have their real size. The
-//! model has CPU time and TCP, and omits clients, maintenance, siblings and parity.
+//! model has CPU time, TCP and parity, and omits clients, maintenance and siblings.
 
 mod connection;
 mod cost;
@@ -24,6 +24,7 @@ use self::report::Recorder;
 pub use self::report::{ScaleReport, ScaleSample};
 use crate::random::Random;
 use crate::synthetic::Regions;
+use crate::tcp::TcpModel;
 
 const TICK_US: u64 = 1000;
 /// Below the shortest delay between two regions, so that each region runs a step on its own.
@@ -63,9 +64,18 @@ pub struct ScaleRun {
     /// Fixes the batch and ack intervals
     #[arg(long)]
     pub interval_ms: Option<u64>,
-    /// Of 60,000-byte packets between regions
+    /// Between regions
+    #[arg(long, default_value_t = 60_000)]
+    pub packet_bytes: usize,
+    /// Of those packets
     #[arg(long, default_value_t = 0.0)]
     pub loss_percent: f64,
+    /// Uses only TCP under loss, like `protocol.disable_parity`
+    #[arg(long)]
+    pub disable_parity: bool,
+    /// Starts the load before padding has opened the windows between partners
+    #[arg(long)]
+    pub cold: bool,
     /// Of all faults but loss, since the start of the load
     #[arg(long, default_value_t = 2.0)]
     pub fault_start: f64,
@@ -91,6 +101,9 @@ pub struct ScaleRun {
     /// Liars that send no batch or ack at all, and otherwise follow the protocol
     #[arg(long, default_value_t = 0)]
     pub withholding_count: usize,
+    /// Places the silent and lying nodes on the links of this node first
+    #[arg(long)]
+    pub eclipsed_node: Option<usize>,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
     #[arg(long, default_value_t = 8)]
@@ -124,6 +137,17 @@ impl World<'_> {
     fn is_remote(&self, node: usize, peer: usize) -> bool {
         node % self.regions.count() != peer % self.regions.count()
     }
+
+    fn get_tcp_model(&self) -> TcpModel {
+        let ScaleRun { packet_bytes, loss_percent, disable_parity, .. } = *self.run;
+        let uses_parity = loss_percent > 0.0 && !disable_parity;
+        TcpModel { packet_bytes, loss_probability: loss_percent / 100.0, uses_parity }
+    }
+}
+
+/// R6: whether the nodes have the same rank in their regions.
+fn is_partner(node: usize, peer: usize, regions: &Regions) -> bool {
+    node / regions.count() == peer / regions.count()
 }
 
 fn create_key(index: usize) -> SigningKey {
@@ -162,8 +186,13 @@ impl ScaleRun {
         );
         let mut order = Vec::from_iter(indexes.filter(|&index| !is_slow(index)));
         order.shuffle(&mut Random::seed_from_u64(self.seed));
+        order.drain(..self.slow_count).for_each(|index| roles[index] = Role::Slow);
+        if let Some(node) = self.eclipsed_node {
+            let is_local = |peer| peer % regions.count() == node % regions.count();
+            order.retain(|&peer| peer != node);
+            order.sort_by_key(|&peer| !is_local(peer) && !is_partner(node, peer, regions));
+        }
         let counts = [
-            (Role::Slow, self.slow_count),
             (Role::Silent, self.silent_count),
             (Role::Dropping, self.dropping_count),
             (Role::Withholding, self.withholding_count),

@@ -33,6 +33,7 @@ pub(super) struct Usage {
     pub(super) cpu_us: f64,
     pub(super) write_count: usize,
     pub(super) sent_bytes: usize,
+    pub(super) parity_bytes: usize,
     /// In real time, which includes any wait for a core.
     pub(super) engine_duration: Duration,
 }
@@ -130,7 +131,7 @@ impl Node {
             publisher: Publisher { rate_share, remaining_wait, ..Publisher::default() },
             confirmed_sequences: vec![0; node_count],
             usage: Usage::default(),
-            connections: (0..node_count).map(|_| Connection::default()).collect(),
+            connections: (0..node_count).map(|peer| Connection::new(index, peer, world)).collect(),
             segment_count: 0,
             run_queue: VecDeque::new(),
             engine_input: VecDeque::new(),

@@ -11,8 +11,8 @@ use super::{PAYLOAD_BYTES, Role, STEP_US, ScaleRun, World};
 #[derive(Clone, Debug, Default)]
 pub struct ScaleSample {
     /// Of the messages that were published in it: at the last node; at the last node that is never
-    /// slow, without the slow nodes' messages; and at the median node.
-    pub p99_ms: [u32; 3],
+    /// slow, without the slow nodes' messages; at the median node; and at the 90th percentile node.
+    pub p99_ms: [u32; 4],
     /// The age of the oldest unconfirmed message at its end, at the median and at the slowest node.
     pub lag_ms: [u32; 2],
     /// These two are at the median and at the busiest node.
@@ -25,6 +25,8 @@ pub struct ScaleSample {
     /// By [`TrafficKind`], per offered byte: what one node has received, and what has crossed regions.
     pub received_ratios: [f64; TrafficKind::ALL.len()],
     pub remote_ratios: [f64; TrafficKind::ALL.len()],
+    /// What has crossed regions in addition to those.
+    pub parity_ratio: f64,
 }
 
 #[derive(Clone, Debug)]
@@ -45,7 +47,7 @@ const EVENTS: [Counter; 5] = [
 
 pub(super) struct Recorder {
     /// For each column of [`ScaleSample::p99_ms`] and each chain, every message's latency.
-    latencies_ms: [Vec<Vec<u32>>; 3],
+    latencies_ms: [Vec<Vec<u32>>; 4],
     samples: Vec<ScaleSample>,
     /// The sums over all nodes at the last sample.
     totals: ScaleSample,
@@ -63,7 +65,7 @@ fn find_median_and_maximum<T: Copy + PartialOrd>(values: impl Iterator<Item = T>
 
 impl Recorder {
     pub(super) fn new(node_count: usize) -> Self {
-        let latencies_ms = [(); 3].map(|()| vec![Vec::new(); node_count]);
+        let latencies_ms = [(); 4].map(|()| vec![Vec::new(); node_count]);
         Self { latencies_ms, samples: Vec::new(), totals: ScaleSample::default() }
     }
 
@@ -90,8 +92,10 @@ impl Recorder {
             let get_sequence = |node: &Node| node.confirmed_sequences[sender.index];
             let mut all = Vec::from_iter(nodes.iter().filter(is_measured).map(get_sequence));
             let healthy = nodes.iter().filter(|node| node.role == Role::Healthy).map(get_sequence);
-            let (lowest, middle_index) = (all.iter().copied().min(), all.len() / 2);
-            let sequences = [lowest, healthy.min(), Some(*all.select_nth_unstable(middle_index).1)];
+            all.sort_unstable();
+            let [lowest, median, decile] =
+                [0, all.len() / 2, all.len() / 10].map(|it| Some(all[it]));
+            let sequences = [lowest, healthy.min(), median, decile];
             for (latencies_ms, sequence) in self.latencies_ms.iter_mut().zip(sequences) {
                 let latencies_ms = &mut latencies_ms[sender.index];
                 let indexes = latencies_ms.len()..sequence.unwrap_or_default() as usize;
@@ -127,7 +131,8 @@ impl Recorder {
         };
         let usages = nodes.iter().map(|node| &node.usage);
         ScaleSample {
-            p99_ms: [0; 3],
+            p99_ms: [0; 4],
+            parity_ratio: usages.clone().map(|it| it.parity_bytes as f64 / offered_bytes).sum(),
             lag_ms: find_median_and_maximum(nodes.iter().map(compute_lag_ms)),
             core_counts: find_median_and_maximum(usages.clone().map(|it| it.cpu_us / 1e6)),
             sent_megabytes: find_median_and_maximum(
@@ -181,7 +186,7 @@ impl fmt::Display for ScaleReport {
         let kinds = TrafficKind::ALL.map(TrafficKind::name).join(" ");
         writeln!(
             formatter,
-            "second | p99 ms: last, last healthy, median node | lag ms, cores, MB/s sent: median, \
+            "second | p99 ms: last, last healthy, median, 90th percentile node | lag ms, cores, MB/s sent: median, \
              maximum | writes | real engine cores | requests: announced batches, acks, claimed batches, certificates, feeds | across regions \
              per offered byte: all, batches | received per offered byte: {kinds}"
         )?;
@@ -189,7 +194,8 @@ impl fmt::Display for ScaleReport {
             let ScaleSample { p99_ms, lag_ms, core_counts, sent_megabytes, .. } = sample;
             let kinds = TrafficKind::ALL.into_iter().zip(sample.remote_ratios);
             let batch_ratio = kinds.filter(|it| it.0.has_batches()).map(|it| it.1).sum::<f64>();
-            let remote_ratios = [sample.remote_ratios.iter().sum(), batch_ratio];
+            let remote_ratios =
+                [sample.remote_ratios.iter().sum::<f64>() + sample.parity_ratio, batch_ratio];
             writeln!(
                 formatter,
                 "{second:2} {p99_ms:5?} {lag_ms:5?} {core_counts:.2?} {sent_megabytes:3.0?} {:4.0} \

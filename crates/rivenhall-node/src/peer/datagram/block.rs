@@ -16,16 +16,14 @@ impl Block {
         Self { bytes: timestamp_ms.to_be_bytes().into() }
     }
 
-    /// Returns whether it takes `outgoing`, which must be an ack or a batch in memory, and fit.
+    /// Returns whether it takes `outgoing`, which must be eligible, be in memory, and fit.
     pub(in crate::peer) fn push_message(
         &mut self,
         outgoing: &Outgoing,
         store: &StoreReader,
     ) -> bool {
         let message = match outgoing {
-            Outgoing::Message(it @ (PeerMessage::Ack(_) | PeerMessage::Batch(_))) => {
-                Some(it.clone())
-            }
+            Outgoing::Message(message) if message.is_datagram_eligible() => Some(message.clone()),
             &Outgoing::Batch(index) => store.get_cached_batch(index).map(PeerMessage::Batch),
             _ => None,
         };
