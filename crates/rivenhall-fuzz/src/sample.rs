@@ -151,7 +151,6 @@ fn list_requests() -> impl Iterator<Item = PeerMessage> {
             incarnation: Default::default(),
         }),
         PeerMessage::NumberCheck(NumberCheck::Response { round, numbers: vec![(SessionId(1), 7)] }),
-        PeerMessage::LagReport { lag_ms: 300 },
         PeerMessage::DiskCapacity(1 << 30),
         PeerMessage::ReportRequest {
             chain: NodeId(1),

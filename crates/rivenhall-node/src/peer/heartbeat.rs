@@ -19,14 +19,15 @@ const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// 300 ms round trip.
 const MAX_SILENT_TICKS: u32 = 4;
 
-/// A keepalive follows 1 to 2 s without output, which leaves 2 s for its retransmissions.
-const KEEPALIVE_TICKS: u32 = 2;
+/// A keepalive follows 2 to 3 s without output. The replica probes every peer every 2 s (C1), which
+/// leaves 2 s for retransmissions, so only a stalled or halted engine needs one.
+const KEEPALIVE_TICKS: u32 = 3;
 
 /// The time between pings doubles up to this while the round trip is steady.
 const MAX_PING_TICKS: u32 = 16;
-/// No round trip is steady on a busy machine. At this rate, the pings and pongs of both ends are as
-/// many packets as the keepalives that they replace.
-const MAX_UNSTEADY_PING_TICKS: u32 = 2 * KEEPALIVE_TICKS;
+/// No round trip is steady on a busy machine. At this rate, the pings and pongs of both ends are half
+/// as many packets as the probes.
+const MAX_UNSTEADY_PING_TICKS: u32 = 8;
 
 /// A change of the round trip by this much says nothing about the link.
 const SCHEDULING_JITTER: Duration = Duration::from_millis(3);
@@ -135,11 +136,11 @@ mod tests {
 
     #[test]
     fn pings_are_frequent_only_while_the_round_trip_changes() {
-        assert_eq!(record_frames(|_| 100), "PP.P.k.P.k.k.k.P.k.k.k.k.k.k.k.P.k.k.k.k.k.k.k.P.k");
+        assert_eq!(record_frames(|_| 100), "PP.P..kP..k..k.P..k..k..k..k..kP..k..k..k..k..kP..");
         let frames = record_frames(|tick| if tick < 20 { 100 } else { 200 });
-        assert_eq!(frames, "PP.P.k.P.k.k.k.P.k.k.k.k.k.k.k.P.k.P.k.k.k.P.k.k.k");
+        assert_eq!(frames, "PP.P..kP..k..k.P..k..k..k..k..kP..k..k.P..k..k..k.");
         let frames = record_frames(|tick| 100 << (tick % 3));
-        assert_eq!(frames, "PP.P.k.P.k.P.k.P.k.P.k.P.k.P.k.P.k.P.k.P.k.P.k.P.k");
+        assert_eq!(frames, "PP.P..kP..k..k.P..k..k.P..k..k.P..k..k.P..k..k.P..");
     }
 
     #[test]
@@ -148,10 +149,7 @@ mod tests {
         let Ok(Some(FrameHeader::Ping { nonce })) = heartbeat.handle_tick(start) else {
             panic!("the first tick sends no ping")
         };
-        assert_eq!(
-            heartbeat.handle_tick(start + TICK_INTERVAL).unwrap(),
-            Some(FrameHeader::Keepalive)
-        );
+        assert_eq!(heartbeat.handle_tick(start + TICK_INTERVAL).unwrap(), None);
         let round_trip = Duration::from_millis(1500);
         assert_eq!(heartbeat.handle_pong(start + round_trip, !nonce), None);
         assert_eq!(heartbeat.handle_pong(start + round_trip, nonce), Some(round_trip));

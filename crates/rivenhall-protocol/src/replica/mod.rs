@@ -197,7 +197,7 @@ impl Replica {
         }
         // A probe starts no scan.
         if let PeerMessage::Probe(probe) = message {
-            return self.freshness.prober.handle_probe(now, peer, probe);
+            return self.freshness.prober.handle_probe(now, peer, probe, state.committee());
         }
         // The same holds for this periodic notice.
         if let PeerMessage::DiskCapacity(capacity_bytes) = message {
@@ -240,6 +240,7 @@ impl Replica {
                 let is_new = self.tally.insert_ack(Arc::clone(&ack), None);
                 if is_new {
                     self.peers.handle_new_ack(now, ack.signer());
+                    self.pacer.throttle.handle_ack(now, &ack);
                     self.recovery.handle_new_ack(ack.signer(), state);
                     let capacity_bytes = outbox.space.get_capacity_bytes();
                     let order = &mut outbox.space.unsent_batch_order;
@@ -263,9 +264,6 @@ impl Replica {
                 self.batcher.handle_check(now, peer, check, state, outbox)
             }
             PeerMessage::Probe(_) | PeerMessage::DiskCapacity(_) | PeerMessage::Link(_) => {}
-            PeerMessage::LagReport { lag_ms } => {
-                self.pacer.throttle.handle_report(now, peer, Duration::from_millis(lag_ms.into()));
-            }
             PeerMessage::ReportRequest { chain, height, signers } => {
                 confirmation::send_report(peer, (chain, height), &signers, &self.tally, outbox);
             }
@@ -549,7 +547,15 @@ impl Replica {
         self.advance_takeovers(now);
         let lag = self.peers.input_delay() + self.disseminator.get_lag();
         let is_following = self.disseminator.is_behind();
-        self.pacer.throttle.advance(now, lag, is_following, &self.state, &mut self.outbox);
+        let interval = self.pacer.ack_interval();
+        self.pacer.throttle.advance(
+            now,
+            lag,
+            is_following,
+            interval,
+            &self.state,
+            &mut self.outbox,
+        );
         // This node's own ack may complete a quorum.
         while self.sign_batches_and_ack(now) {
             self.pacer.handle_own_ack(now);
@@ -566,7 +572,7 @@ impl Replica {
         retention.request_maintenance(now, tables, disseminator, tally, state, outbox);
         self.freshness.prober.is_log_complete = self.recovery.can_sign();
         if self.recovery.can_sign() {
-            self.freshness.prober.send_responses(&self.state, &mut self.outbox);
+            self.freshness.prober.send_responses(now, &self.state, &mut self.outbox);
         }
         self.freshness.advance(now, &self.tally, &self.state, &mut self.outbox);
         if self.status_view().get_freshness().staleness.is_none() {

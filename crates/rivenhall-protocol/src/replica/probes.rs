@@ -1,5 +1,9 @@
 //! C1: asks the peers what they have delivered. An ack does not show how long it was in transit,
 //! and silence does not show a partition, but a response is newer than its request.
+//!
+//! A node asks for prompt responses only on a new connection, and when a client waits. Otherwise it
+//! sends each peer one write per interval, which replaces the connection's keepalive: its own request,
+//! and its response to the peer's last one. `journal/control-traffic.md` has the argument.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,8 +13,10 @@ use crate::state::DurableState;
 use crate::types::chain_vector::Position;
 use crate::{CheckRound, Committee, LogIndex, NodeId, PeerMessage, Probe};
 
-/// Up to 128 nodes. At 1,000 nodes it is 4 s, unless a client waits for a probe.
-const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// Up to 353 nodes. At 1,000 nodes it is 10 s.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// Between two prompt probes for clients.
+const MIN_DEMAND_INTERVAL: Duration = Duration::from_millis(500);
 /// A confirmation of this age makes a node stale.
 const STALE_AGE: Duration = Duration::from_secs(5);
 /// One of at most this age ends that. The gap between the two prevents flapping.
@@ -18,8 +24,8 @@ const CURRENT_AGE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Default)]
 struct PeerResponses {
-    /// The oldest and the newest response that this node has not caught up with, each with the time
-    /// of its request.
+    /// The oldest and the newest response that this node has not caught up with, each with a time
+    /// at which it had not been sent.
     pending: Vec<(Duration, Position)>,
     confirmed_at: Option<Duration>,
     unix_ms: Option<u64>,
@@ -29,13 +35,17 @@ struct PeerResponses {
 pub(super) struct Prober {
     nonce: u128,
     peers: BTreeMap<NodeId, PeerResponses>,
-    /// The peers that get a request at the next tick.
+    /// The peers that get a prompt request at the next tick.
     due_peers: BTreeSet<NodeId>,
-    /// S2: each peer's last request while this node may lack what it has delivered.
-    unanswered: BTreeMap<NodeId, CheckRound>,
-    probed_at: Option<Duration>,
-    /// Whether a client waits for the next probe.
+    /// Each peer's last request, and when it arrived.
+    requests: BTreeMap<NodeId, (CheckRound, Duration)>,
+    /// The peers that get a response at once. S2: they wait while this node may lack what it has delivered.
+    waiting_peers: BTreeSet<NodeId>,
+    next_probe_at: Duration,
+    /// Whether a client waits for the next prompt probe.
     pub(super) is_requested: bool,
+    /// The time of the last such probe.
+    demanded_at: Option<Duration>,
     /// S2: otherwise this node may have lost deliveries, and needs `q` peers instead of `q-1`.
     pub(super) is_log_complete: bool,
     /// The delivered heights after a record, until that is durable.
@@ -47,6 +57,10 @@ pub(super) struct Prober {
     pub(super) is_confirmed: bool,
 }
 
+fn get_interval(committee: &Committee) -> Duration {
+    PROBE_INTERVAL + committee.repair_delay()
+}
+
 impl Prober {
     pub(super) fn new(nonce: u128) -> Self {
         Self { nonce, ..Self::default() }
@@ -56,25 +70,57 @@ impl Prober {
         self.due_peers.insert(peer);
     }
 
-    pub(super) fn handle_probe(&mut self, now: Duration, peer: NodeId, probe: Probe) {
+    pub(super) fn handle_probe(
+        &mut self,
+        now: Duration,
+        peer: NodeId,
+        probe: Probe,
+        committee: &Committee,
+    ) {
         match probe {
-            Probe::Request(round) => drop(self.unanswered.insert(peer, round)),
-            Probe::Response { round, delivered, unix_ms } => {
+            Probe::Request(round) | Probe::DeferredRequest(round) => {
+                self.requests.insert(peer, (round, now));
+                self.waiting_peers.extend(matches!(probe, Probe::Request(_)).then_some(peer));
+            }
+            Probe::Response { round, hold_time, delivered, unix_ms } => {
                 let requested_at = Duration::from_micros(round.index);
                 if round.nonce == self.nonce && requested_at <= now {
+                    // A client's answer rests on no peer's clock, so no hold time carries a response past its call.
+                    let is_before_demand =
+                        self.is_requested || Some(requested_at) < self.demanded_at;
+                    let max_hold_time = 2 * get_interval(committee) * u32::from(!is_before_demand);
                     let responses = self.peers.entry(peer).or_default();
                     responses.pending.truncate(1);
-                    responses.pending.push((requested_at, delivered));
+                    responses
+                        .pending
+                        .push((now.min(requested_at + hold_time.min(max_hold_time)), delivered));
                     responses.unix_ms = unix_ms;
                 }
             }
         }
     }
 
-    pub(super) fn send_responses(&mut self, state: &DurableState, outbox: &mut Outbox) {
-        for (peer, round) in std::mem::take(&mut self.unanswered) {
-            let (delivered, unix_ms) = (state.get_position(), self.unix_ms);
-            let response = Probe::Response { round, delivered, unix_ms };
+    pub(super) fn send_responses(
+        &mut self,
+        now: Duration,
+        state: &DurableState,
+        outbox: &mut Outbox,
+    ) {
+        for peer in std::mem::take(&mut self.waiting_peers) {
+            self.send_response(now, peer, state, outbox);
+        }
+    }
+
+    fn send_response(
+        &self,
+        now: Duration,
+        peer: NodeId,
+        state: &DurableState,
+        outbox: &mut Outbox,
+    ) {
+        if let Some(&(round, received_at)) = self.requests.get(&peer) {
+            let (hold_time, delivered) = (now - received_at, state.get_position());
+            let response = Probe::Response { round, hold_time, delivered, unix_ms: self.unix_ms };
             outbox.send_immediately(peer, PeerMessage::Probe(response));
         }
     }
@@ -82,17 +128,30 @@ impl Prober {
     pub(super) fn handle_tick(
         &mut self,
         now: Duration,
-        connected_peers: impl Iterator<Item = NodeId>,
+        connected_peers: impl Iterator<Item = NodeId> + Clone,
         state: &DurableState,
         outbox: &mut Outbox,
     ) {
         let committee = state.committee();
-        let factor = if self.is_requested { 1 } else { committee.period_factor().div_ceil(2) };
-        if self.probed_at.is_none_or(|time| now >= time + PROBE_INTERVAL * factor) {
-            (self.probed_at, self.is_requested) = (Some(now), false);
-            self.due_peers.extend(connected_peers);
-        }
         let round = CheckRound { nonce: self.nonce, index: now.as_micros() as u64 };
+        if self.is_requested
+            && self.demanded_at.is_none_or(|time| now >= time + MIN_DEMAND_INTERVAL)
+        {
+            (self.demanded_at, self.is_requested) = (Some(now), false);
+            self.due_peers.extend(connected_peers.clone());
+        }
+        if now >= self.next_probe_at {
+            self.next_probe_at = now + get_interval(committee);
+            for peer in connected_peers {
+                if !self.due_peers.contains(&peer) {
+                    outbox
+                        .send_immediately(peer, PeerMessage::Probe(Probe::DeferredRequest(round)));
+                }
+                if self.is_log_complete {
+                    self.send_response(now, peer, state, outbox);
+                }
+            }
+        }
         for peer in std::mem::take(&mut self.due_peers) {
             outbox.send_immediately(peer, PeerMessage::Probe(Probe::Request(round)));
         }

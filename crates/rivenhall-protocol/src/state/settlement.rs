@@ -79,7 +79,7 @@ impl DurableState {
         self.unsettled.get(&chain).is_some_and(|it| !it.is_overridden)
     }
 
-    pub(crate) fn get_signer_status(&self) -> SignerStatus {
-        SignerStatus { unsettled_chains: self.list_unsettled_chains().collect() }
+    pub(crate) fn get_signer_status(&self, lag_ms: u16) -> SignerStatus {
+        SignerStatus { unsettled_chains: self.list_unsettled_chains().collect(), lag_ms }
     }
 }

@@ -18,6 +18,8 @@ use crate::wire::codec::{self, byte_string};
 pub struct SignerStatus {
     /// S7: the chains on which the signer may have lost a batch that it has reported, sorted.
     pub unsettled_chains: Vec<NodeId>,
+    /// C2: how far the signer or its live subscribers are behind under load, or 0.
+    pub lag_ms: u16,
 }
 
 /// The vectors have one height per chain.

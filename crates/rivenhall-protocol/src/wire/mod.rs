@@ -70,10 +70,6 @@ pub enum PeerMessage {
     Link(Box<LinkUpdate>),
     NumberCheck(NumberCheck),
     Probe(Probe),
-    /// C2: how far the sender and its subscribers are behind.
-    LagReport {
-        lag_ms: u16,
-    },
 }
 
 /// A message as a transport receives it.
@@ -117,7 +113,6 @@ enum Frame<'a> {
     Link(Cow<'a, LinkUpdate>),
     NumberCheck(NumberCheck),
     ShareExceeded(bool),
-    LagReport(u16),
     Probe(Probe),
     ReportRequest(NodeId, Height, Vec<NodeId>),
     DiskCapacity(u64),
@@ -178,7 +173,6 @@ impl PeerMessage {
             Self::Link(update) => Frame::Link(Cow::Borrowed(update)).encode(),
             Self::NumberCheck(check) => Frame::NumberCheck(check.clone()).encode(),
             Self::Probe(probe) => Frame::Probe(probe.clone()).encode(),
-            Self::LagReport { lag_ms } => Frame::LagReport(*lag_ms).encode(),
             Self::RangeRequest(request) => Frame::RangeRequest(*request).encode(),
             Self::RangeResponse(RangeResponse::Absent(id)) => Frame::RangeAbsent(*id).encode(),
             Self::RangeResponse(RangeResponse::Whole(range)) => encode_range(&range.to_range()),
@@ -264,7 +258,6 @@ impl PeerMessage {
             Frame::ShareExceeded(is_exceeded) => Self::ShareExceeded(is_exceeded),
             Frame::DiskCapacity(size_bytes) => Self::DiskCapacity(size_bytes),
             Frame::Probe(probe) => Self::Probe(probe.validate(committee)?),
-            Frame::LagReport(lag_ms) => Self::LagReport { lag_ms },
             Frame::RangeRequest(request) => Self::RangeRequest(request),
             Frame::ReportRequest(chain, height, signers) => {
                 signers.iter().chain([&chain]).try_for_each(|&it| committee.check_member(it))?;

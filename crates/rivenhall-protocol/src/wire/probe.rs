@@ -1,5 +1,7 @@
 //! The peer messages that tell a node how old its knowledge of a peer is (C1).
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::number_check::CheckRound;
@@ -11,8 +13,12 @@ use crate::types::error::{PeerFault, ensure};
 pub enum Probe {
     /// Its index is the requester's monotonic time in microseconds.
     Request(CheckRound),
+    /// Its responses share the writes of the responder's own deferred requests.
+    DeferredRequest(CheckRound),
     Response {
         round: CheckRound,
+        /// Since the responder received that request.
+        hold_time: Duration,
         /// Indexed by chain.
         delivered: Position,
         /// D1: the responder's last reading of its wall clock.

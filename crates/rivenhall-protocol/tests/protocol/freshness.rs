@@ -1,8 +1,9 @@
 //! C1: when a node calls itself current.
 
+use std::cell::Cell;
 use std::time::Duration;
 
-use rivenhall_protocol::Staleness;
+use rivenhall_protocol::{Position, Probe, Staleness};
 
 use crate::harness::*;
 
@@ -183,18 +184,56 @@ fn c1_freshness_expires_only_if_the_replica_stops_advancing() {
 }
 
 #[test]
-fn c1_large_committee_probes_early_only_on_request() {
-    let mut node = Node::new(&Fixture::with_firms(400, 1), 0);
-    node.has_scripted_checks = false;
-    let count_probes = |node: &Node| {
-        let is_probe = |peer, it: &_| peer == Some(1) && matches!(it, PeerMessage::Probe(_));
-        node.filter_sent(|peer, message| is_probe(peer, message).then_some(())).len()
+fn c1_idle_node_stays_current_with_one_write_per_peer_in_two_seconds() {
+    let mut cluster = Cluster::new(&Fixture::new());
+    cluster.run_for(6 * SECOND);
+    let probe_counts = Cell::new([0; 3]);
+    for _ in 0..200 {
+        cluster.run_with_network(100 * MILLISECOND, |source, destination, message| {
+            if let (0, 1, PeerMessage::Probe(probe)) = (source, destination, message) {
+                let mut counts = probe_counts.get();
+                counts[match probe {
+                    Probe::Request(_) => 0,
+                    Probe::DeferredRequest(_) => 1,
+                    Probe::Response { .. } => 2,
+                }] += 1;
+                probe_counts.set(counts);
+            }
+            Some(200 * MILLISECOND)
+        });
+        let node = &cluster.nodes[0];
+        let freshness = node.replica.status_view().get_freshness();
+        assert_eq!(freshness.staleness, None);
+        assert!(node.now - freshness.verified_at.unwrap() < 3 * SECOND);
+    }
+    assert_eq!(probe_counts.get(), [0, 10, 10]);
+}
+
+#[test]
+fn c1_request_is_verified_by_prompt_responses_and_by_no_hold_time() {
+    let mut node = create_current_node(&Fixture::new());
+    (node.has_scripted_checks, node.sent) = (false, Vec::new());
+    node.run_for(2 * SECOND);
+    let answer_requests = |node: &mut Node, is_prompt: bool| {
+        let requests = node.filter_sent(|peer, message| match *message {
+            PeerMessage::Probe(Probe::Request(round)) if is_prompt => Some((peer?, round)),
+            PeerMessage::Probe(Probe::DeferredRequest(round)) if !is_prompt => Some((peer?, round)),
+            _ => None,
+        });
+        assert_eq!(requests.len(), 3);
+        for (peer, round) in requests {
+            let (hold_time, delivered) = (60 * SECOND, Position::zeroed(4));
+            let response = Probe::Response { round, hold_time, delivered, unix_ms: None };
+            node.handle_frame(peer, &PeerMessage::Probe(response));
+        }
+        node.run_for(CHECK_DURATION);
+        node.replica.status_view().get_freshness().verified_at.unwrap()
     };
+    let requested_at = node.now;
     node.replica.request_probe();
-    node.run_for(600 * MILLISECOND);
-    assert_eq!(count_probes(&node), 1);
-    node.run_for(SECOND);
-    assert_eq!(count_probes(&node), 1);
+    node.run_for(200 * MILLISECOND);
+    assert!(answer_requests(&mut node, false) < requested_at);
+    assert!(answer_requests(&mut node, true) > requested_at);
 }
 
 /// Nodes 0, 1 and 3 have confirmed a batch. Node 0 loses its disk, and node 3 denies the batch.

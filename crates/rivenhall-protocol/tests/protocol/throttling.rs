@@ -129,10 +129,7 @@ fn c2_honest_node_sends_only_its_share_and_refuses_the_backlog() {
 fn c2_false_report_slows_nobody_below_the_guaranteed_rate() {
     let (mut load, rates) = (Load::new(0), [300, 0, LIGHT_RATE]);
     for _ in 0..3 {
-        for node in &mut load.cluster.nodes[..6] {
-            node.handle_frame(6, &PeerMessage::LagReport { lag_ms: u16::MAX });
-        }
-        assert_rates(load.run_second(rates, Duration::ZERO), rates);
+        assert_rates(load.run_second(rates, 100 * SECOND), rates);
     }
     assert_eq!(
         load.cluster.nodes[0].replica.status_view().counters().get(Counter::ChainThrottled),

@@ -65,6 +65,9 @@ impl Claims {
             self.progress.delivered.fill(Height(0));
             self.progress.released.fill(Height(0));
         }
+        if context.should_lie(Behavior::Flood) {
+            self.progress.status.lag_ms = u16::MAX;
+        }
         if context.draw_lie(Behavior::FalseProgress, 0.5) {
             let index = context.draw_node().index();
             let height = context.draw_height_above(self.tips[index].height);

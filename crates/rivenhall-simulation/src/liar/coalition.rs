@@ -94,7 +94,8 @@ define_behaviors! {
     WrongAttestations,
     /// Resends old messages of any node.
     Replay,
-    /// Sends batches at future heights with invented dependencies, and requests whole chains.
+    /// Sends batches at future heights with invented dependencies, requests whole chains, and reports the
+    /// highest lag.
     Flood,
     /// Signs batches, acks and evidence in other nodes' names.
     BadSignatures,

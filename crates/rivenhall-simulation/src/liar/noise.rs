@@ -112,7 +112,6 @@ fn send_flood(peer: NodeId, own_height: Height, context: &mut Context) {
         };
         context.send_batch(peer, &sign_batch(fields, &messages, 0, context));
     }
-    context.send_frame(peer, PeerMessage::LagReport { lag_ms: u16::MAX }.encode());
     let kind = if context.rng.random() { FetchKind::Batches } else { FetchKind::Certificate };
     let request = Fetch::new(kind, context.draw_node(), Height(1), Height(u64::MAX));
     context.send_frame(peer, PeerMessage::Fetch(request).encode());

@@ -61,7 +61,7 @@ impl Acker {
         let report =
             newest.filter(|ack| state.delivered_heights().eq(ack.progress.delivered.values()));
         let current = report.filter(|ack| {
-            ack.progress.status == state.get_signer_status()
+            ack.progress.status == state.get_signer_status(ack.progress.status.lag_ms)
                 && ack.progress.released == *state.released_heights()
         });
         self.timeout = match (newest, report, current) {
@@ -72,9 +72,10 @@ impl Acker {
             (_, _, Some(_)) => self.sent_at + REPEAT_INTERVAL,
         };
         if now >= self.timeout {
+            let lag_ms = pacer.throttle.get_reported_lag_ms();
             let repeated = current.cloned().map(OwnMessage::RepeatedAck);
-            let message =
-                repeated.unwrap_or_else(|| OwnMessage::Ack(sign_ack(key, tally, state, outbox)));
+            let message = repeated
+                .unwrap_or_else(|| OwnMessage::Ack(sign_ack(lag_ms, key, tally, state, outbox)));
             outbox.push_own_message(message);
             (self.sent_at, self.timeout) = (now, now + REPEAT_INTERVAL);
         }
@@ -82,6 +83,7 @@ impl Acker {
 }
 
 fn sign_ack(
+    lag_ms: u16,
     key: &SigningKey,
     tally: &mut Tally,
     state: &mut DurableState,
@@ -91,7 +93,7 @@ fn sign_ack(
     let (counter, incarnations) = (state.ack_counter() + 1, state.get_incarnation_view());
     let delivered = state.delivered_heights().collect();
     let released = state.released_heights().clone();
-    let progress = Progress { delivered, released, status: state.get_signer_status() };
+    let progress = Progress { delivered, released, status: state.get_signer_status(lag_ms) };
     let ack =
         Ack::sign(state.node(), counter, incarnations, tips, progress, state.committee(), key);
     let ack = Arc::new(VerifiedAck(ack));

@@ -126,10 +126,17 @@ impl Node {
                 }
                 Output::Send(
                     peer,
-                    Outgoing::Message(PeerMessage::Probe(Probe::Request(round))),
+                    Outgoing::Message(PeerMessage::Probe(
+                        Probe::Request(round) | Probe::DeferredRequest(round),
+                    )),
                 ) if self.has_scripted_checks => {
                     let delivered = Position::zeroed(self.fixture.committee.size());
-                    let response = Probe::Response { round, delivered, unix_ms: None };
+                    let response = Probe::Response {
+                        round,
+                        hold_time: Duration::ZERO,
+                        delivered,
+                        unix_ms: None,
+                    };
                     self.replica.handle_message(self.now, peer, PeerMessage::Probe(response));
                     continue;
                 }

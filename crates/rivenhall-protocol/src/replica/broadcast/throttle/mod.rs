@@ -15,15 +15,20 @@ use self::reports::LagReports;
 use crate::replica::Settings;
 use crate::replica::outbox::Outbox;
 use crate::state::{DurableState, compute_cost};
+use crate::types::ack::Ack;
 use crate::types::counters::Counter;
 use crate::types::ids::NodeId;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(10);
 /// The time constant of a chain's measured rate. It shows a flood within its first window.
 const RATE_PERIOD: Duration = Duration::from_millis(250);
+/// A machine that keeps up is behind by less, apart from single pauses.
+const MIN_REPORTED_LAG: Duration = Duration::from_millis(100);
 /// Below this part of the guaranteed rate, a lag has another cause than the load. It is low because
 /// a lagging node measures only what it manages to handle.
 const MIN_REPORTED_LOAD: f64 = 0.125;
+/// A subscriber's lag is measured once per response, so it must outlast a tick to reach an ack.
+const OWN_REPORT_DURATION: Duration = Duration::from_millis(100);
 /// A limit outlasts its cause, so that a backlog does not leave all at once.
 const LIMIT_LIFETIME: Duration = Duration::from_secs(2);
 
@@ -67,6 +72,8 @@ pub(crate) struct Throttle {
     total_limit: Option<TotalLimit>,
     has_limit: bool,
     reports: LagReports,
+    /// The time and the value of this node's last lag that is worth a report.
+    own_report: Option<(Duration, Duration)>,
     /// The highest since the last tick.
     subscriber_lag: Duration,
     /// When a chain last had no tokens, and which node lagged most.
@@ -88,14 +95,24 @@ impl Throttle {
             total_limit: None,
             has_limit: false,
             reports: LagReports::default(),
+            own_report: None,
             subscriber_lag: Duration::ZERO,
             cause: None,
             ticked_at: Duration::ZERO,
         }
     }
 
-    pub(crate) fn handle_report(&mut self, now: Duration, node: NodeId, lag: Duration) {
-        self.reports.insert(now, node, lag);
+    /// `ack` must be its signer's newest.
+    pub(crate) fn handle_ack(&mut self, now: Duration, ack: &Ack) {
+        if let lag_ms @ 1.. = ack.progress.status.lag_ms {
+            self.reports.insert(now, ack.signer(), Duration::from_millis(lag_ms.into()));
+        }
+    }
+
+    /// What the next ack of this node reports.
+    pub(crate) fn get_reported_lag_ms(&self) -> u16 {
+        let report = self.own_report.filter(|it| self.ticked_at < it.0 + OWN_REPORT_DURATION);
+        report.map_or(0, |(_, lag)| lag.as_millis().try_into().unwrap_or(u16::MAX))
     }
 
     pub(crate) fn handle_subscriber_lag(&mut self, lag: Duration) {
@@ -125,6 +142,7 @@ impl Throttle {
         now: Duration,
         node_lag: Duration,
         is_following: bool,
+        ack_interval: Duration,
         state: &DurableState,
         outbox: &mut Outbox,
     ) {
@@ -138,10 +156,11 @@ impl Throttle {
         self.ticked_at = now;
         let total_rate = self.measure_rates(elapsed, state);
         let own_lag = node_lag + std::mem::take(&mut self.subscriber_lag);
-        if total_rate >= MIN_REPORTED_LOAD * self.guaranteed_rate {
-            self.reports.report_own_lag(now, own_lag, state, outbox);
+        if total_rate >= MIN_REPORTED_LOAD * self.guaranteed_rate && own_lag >= MIN_REPORTED_LAG {
+            self.own_report = Some((now, own_lag));
+            self.reports.insert(now, state.node(), own_lag);
         }
-        self.reports.remove_expired(now);
+        self.reports.remove_expired(now, ack_interval);
         // R5: a follower measures its catch-up instead of the load. Its peers' acks limit its chain.
         let guaranteed_rate = if is_following { f64::INFINITY } else { self.guaranteed_rate };
         self.limit_floods(elapsed, total_rate, guaranteed_rate, state);
