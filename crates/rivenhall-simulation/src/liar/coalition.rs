@@ -78,6 +78,14 @@ define_behaviors! {
     SelectiveRelay,
     /// Drops half of the batches and acks of other nodes that it should send.
     LossyRelay,
+    /// Takes credit, and sends nobody a batch or an ack of another node.
+    DropPushes,
+    /// Announces every next batch and ack before the others can, and serves no request.
+    FalseAnnouncements,
+    /// Keeps changing the load that it reports, echoes what it has not received, and requests every ack.
+    FalseCredit,
+    /// Sends the victims each batch of an honest sender several times.
+    RepeatBatches,
     /// Sends the victims no certificate.
     SelectiveCertificates,
     /// Sends the victims everything late, but steadily.

@@ -7,6 +7,7 @@ mod acks;
 mod chain;
 mod coalition;
 mod context;
+mod links;
 mod noise;
 mod recovery;
 mod shards;
@@ -29,6 +30,7 @@ use self::acks::AckForger;
 use self::chain::{ChainForger, copy_batch};
 pub use self::coalition::{Behavior, Coalition};
 use self::context::Context;
+use self::links::LinkForger;
 use self::noise::Noise;
 use self::recovery::{RecoveryForger, is_own_voter_announcement, remove_forgeries};
 use self::takeover::TakeoverForger;
@@ -37,6 +39,7 @@ pub struct Liar {
     context: Context,
     chain: ChainForger,
     acks: AckForger,
+    links: LinkForger,
     noise: Noise,
     recovery: RecoveryForger,
     takeover: TakeoverForger,
@@ -53,6 +56,7 @@ impl Liar {
             context: Context::new(committee, node, key, coalition),
             chain: ChainForger::default(),
             acks: AckForger::default(),
+            links: LinkForger::default(),
             noise: Noise::default(),
             recovery: RecoveryForger::default(),
             takeover: TakeoverForger::default(),
@@ -66,7 +70,7 @@ impl Liar {
         peer: NodeId,
         mut message: PeerMessage,
     ) -> Option<PeerMessage> {
-        let Self { context, chain, acks, noise, recovery, takeover } = self;
+        let Self { context, chain, acks, links, noise, recovery, takeover } = self;
         context.advance(now);
         noise.record_message(&message, context);
         // Liars react to honest nodes only, or two of them would answer each other forever.
@@ -74,23 +78,25 @@ impl Liar {
             PeerMessage::Batch(batch) if context.is_honest(batch.header().sender) => {
                 takeover.handle_peer_batch(batch, context);
                 chain.handle_peer_batch(batch, context);
+                links.handle_peer_batch(batch, context);
                 noise::impersonate_sender(batch, context);
             }
             PeerMessage::Ack(ack) if ack.signer() != context.node => {
                 recovery.handle_peer_ack(ack, chain, context);
                 if context.is_honest(peer) && context.is_honest(ack.signer()) {
                     takeover.handle_peer_ack(ack, context);
+                    links.handle_peer_ack(ack);
                     snapshots::request_chunk(ack, context);
                     acks.handle_peer_ack(ack, context);
                     noise.handle_peer_ack(ack, chain.height(), context);
                 }
             }
-            PeerMessage::Link(update) if context.should_lie(Behavior::IgnoreFetches) => {
+            PeerMessage::Link(update) if should_ignore_request(context) => {
                 update.ack_requests.clear();
                 update.subscriptions.clear();
             }
             PeerMessage::Fetch(_) | PeerMessage::RangeRequest(_)
-                if context.should_lie(Behavior::IgnoreFetches) =>
+                if should_ignore_request(context) =>
             {
                 return None;
             }
@@ -153,7 +159,7 @@ impl Liar {
 
     /// Takes a message that the replica sends to `peer`.
     pub fn handle_outgoing(&mut self, now: Duration, peer: NodeId, message: PeerMessage) {
-        let Self { context, chain, acks, noise, .. } = self;
+        let Self { context, chain, acks, links, noise, .. } = self;
         context.advance(now);
         noise.record_message(&message, context);
         match message {
@@ -168,8 +174,10 @@ impl Liar {
                 update.load = NodeLoad::Normal;
                 context.send_frame(peer, PeerMessage::Link(update).encode());
             }
+            PeerMessage::Link(update) => links.send_update(peer, *update, context),
             PeerMessage::Batch(_) | PeerMessage::Ack(_)
                 if context.should_lie_to(peer, Behavior::SelectiveRelay)
+                    || context.should_lie(Behavior::DropPushes)
                     || context.draw_lie(Behavior::LossyRelay, 0.5) => {}
             PeerMessage::Batch(_) | PeerMessage::Certificate(_)
                 if context.draw_lie(Behavior::WrongRepairData, 0.5) =>
@@ -224,6 +232,10 @@ impl Liar {
     pub fn lie_counts(&self) -> &BTreeMap<Behavior, u64> {
         &self.context.lie_counts
     }
+}
+
+fn should_ignore_request(context: &mut Context) -> bool {
+    context.should_lie(Behavior::IgnoreFetches) || context.should_lie(Behavior::FalseAnnouncements)
 }
 
 /// Unlike a handover on its chain, or its own on another.
