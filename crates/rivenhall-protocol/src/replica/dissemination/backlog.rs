@@ -31,6 +31,14 @@ impl Backlog {
         self.known_position[chain]
     }
 
+    /// Orders missing batches by their likely causal order: the part of its chain's backlog that is
+    /// below `height`, in millionths.
+    pub(super) fn estimate_rank(&self, chain: NodeId, height: Height, view: View) -> usize {
+        let delivered_height = view.state.get_chain(chain).delivered_height();
+        height.count_above(delivered_height.next()).saturating_mul(1_000_000)
+            / self.get_known_height(chain).count_above(delivered_height).max(1)
+    }
+
     pub(super) fn scan_claims(&mut self, View { now, state, tally, timing, .. }: View) {
         let committee = state.committee();
         self.known_position =

@@ -4,15 +4,15 @@
 //! A request that is overdue is repeated at another peer, and its own peer gets no more until it has
 //! answered. Under overload everything looks lost, and duplicates would prolong that, so they have a budget.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::time::Duration;
 
 use super::backlog::Backlog;
-use super::backoff::Backoffs;
-use super::offers::{ChainOffers, Offers};
+use super::offers::Offers;
+use super::pull_planner::{Cause, ChainPulls, PeerClass, Pull, PullPlanner, is_missing};
 use super::scheduler::{REQUEST_TIMEOUT, Scheduler, Subject};
 use crate::replica::outbox::Outbox;
-use crate::replica::timing::MAX_ROUND_TRIP;
 use crate::replica::view::View;
 use crate::types::counters::Counter;
 use crate::types::header::Header;
@@ -20,60 +20,14 @@ use crate::types::ids::{Height, NodeId};
 use crate::types::output::FetchResponse;
 use crate::wire::{Fetch, FetchKind, PeerMessage};
 
-/// The batches of one request.
-const MAX_RUN_LENGTH: usize = 64;
-/// Per chain. The responses may arrive in any order, and must fit in the reorder buffer.
-const MAX_AWAITED_BYTES: usize = 8 << 20;
-/// A request of this size is for a backlog, so it waits for the scheduler's credit.
-const MIN_BULK_BYTES: usize = 1 << 20;
-/// Only whole batches count as progress, so large ones get the time for a transfer at this rate.
-const MIN_BYTES_PER_SECOND: u32 = 12 << 20;
 /// The budget for duplicates grows by this fraction of each new byte, and of a megabyte each second.
 const DUPLICATE_RATIO: f64 = 0.1;
 const MAX_DUPLICATE_BYTES: f64 = 8e6;
-/// Beyond the budget, every request waits longer, up to this at five times the budget.
-const MAX_DUPLICATE_DELAY: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Cause {
-    Announcement,
-    Claim,
-    /// A claim, while the node has a backlog.
-    Backlog,
-    /// B7: the batch is only compared with the stored one.
-    Fork,
-}
-
-#[derive(Clone, Copy, Debug)]
-struct Pull {
-    peer: NodeId,
-    fetch: Fetch,
-    /// Above `fetch.first` if the request also probes for a fork.
-    first_needed: Height,
-    cause: Cause,
-    /// R3: a request to a peer that has failed holds back no other.
-    is_trusted: bool,
-    sent_at: Duration,
-    timeout: Duration,
-    received_bytes: usize,
-}
-
-impl Pull {
-    fn get_subject(&self) -> Subject {
-        Subject::Batches(self.fetch.chain, self.fetch.first)
-    }
-
-    fn is_overdue(&self, scheduler: &Scheduler, view: View) -> bool {
-        let progressed_at = scheduler.get_progress_time(self.peer, self.get_subject());
-        let timeout = scheduler.extend_timeout(self.timeout) + view.peers.input_delay();
-        progressed_at.is_none_or(|time| view.now >= time + timeout)
-    }
-}
-
-#[derive(Clone, Debug, Default)]
-struct ChainPulls {
-    pulls: Vec<Pull>,
-    backoffs: Backoffs,
+fn is_overdue(pull: &Pull, scheduler: &Scheduler, view: View) -> bool {
+    let progressed_at = scheduler.get_progress_time(pull.peer, pull.get_subject());
+    let timeout = scheduler.extend_timeout(pull.timeout) + view.peers.input_delay();
+    progressed_at.is_none_or(|time| view.now >= time + timeout)
 }
 
 #[derive(Clone, Debug)]
@@ -85,11 +39,6 @@ pub(super) struct BatchPuller {
     /// The bytes of duplicates, less what the budget has returned.
     duplicate_bytes: f64,
     refilled_at: Duration,
-}
-
-/// A batch's rank is at least that of every batch in its causal past, if their senders are honest.
-pub(super) fn compute_rank(header: &Header) -> u64 {
-    header.dependencies.values().fold(0, |sum, height| height.0.saturating_add(sum))
 }
 
 /// Whether the next batch is certified and has arrived, and the disk has no capacity for it yet.
@@ -106,12 +55,6 @@ fn has_capacity(chain_id: NodeId, view: View, outbox: &Outbox) -> bool {
         && (chain.pending_bytes() <= limits.window_bytes || view.state.is_opening_next(chain_id))
         && !is_awaiting_space(chain_id, view)
         && outbox.space.can_fetch_batches(chain_id, view.state)
-}
-
-/// A batch that waits at the next height could not be stored, and must not keep out another (B7).
-fn is_missing(chain: NodeId, height: Height, view: View) -> bool {
-    height == view.state.get_chain(chain).stored_height().next()
-        || !view.intake.holds_height(chain, height, view.state)
 }
 
 impl BatchPuller {
@@ -133,26 +76,14 @@ impl BatchPuller {
         self.duplicate_bytes <= MAX_DUPLICATE_BYTES
     }
 
-    /// How long a push may still be on its way when a peer offers the same batch.
-    pub(super) fn get_queue_delay(&self, view: View) -> Duration {
-        let excess_ratio = (self.duplicate_bytes / MAX_DUPLICATE_BYTES - 1.0).max(0.0);
-        view.peers.input_delay() + MAX_DUPLICATE_DELAY.mul_f64(excess_ratio / 4.0)
-    }
-
-    pub(super) fn promote_claims(&mut self, view: View) {
-        let elapsed = view.now - std::mem::replace(&mut self.refilled_at, view.now);
+    pub(super) fn refill_budget(&mut self, now: Duration) {
+        let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
         self.add_duplicate_bytes(-DUPLICATE_RATIO * elapsed.as_micros() as f64);
-        // A batch that waits in this node's own queue looks lost, and a request would lengthen that.
-        let delay = view.timing.repair_delay
-            + self.get_queue_delay(view)
-            + MAX_ROUND_TRIP * u32::from(view.peers.is_congested());
-        self.offers.promote_claims(delay, view);
-        self.offers.release_announcements(self.get_queue_delay(view), view);
     }
 
     fn add_duplicate_bytes(&mut self, size_bytes: f64) {
         self.duplicate_bytes =
-            (self.duplicate_bytes + size_bytes).clamp(0.0, 5.0 * MAX_DUPLICATE_BYTES);
+            (self.duplicate_bytes + size_bytes).clamp(0.0, 2.0 * MAX_DUPLICATE_BYTES);
     }
 
     /// Returns why and when this node has requested the batch from `peer`, if it has.
@@ -165,14 +96,16 @@ impl BatchPuller {
         view: View,
     ) -> Option<(Cause, Duration)> {
         let size_bytes = f64::from(header.body_bytes);
-        self.add_duplicate_bytes(size_bytes * if is_new { -DUPLICATE_RATIO } else { 1.0 });
+        self.add_duplicate_bytes(size_bytes * -DUPLICATE_RATIO * f64::from(is_new));
         let mut pulls = self.chains[header.sender.index()].pulls.iter_mut();
         let pull = pulls.find(|it| {
             it.peer == peer && (it.fetch.first..=it.fetch.last).contains(&header.height)
         })?;
         pull.received_bytes += header.body_bytes as usize;
         let (subject, Pull { cause, sent_at, .. }) = (pull.get_subject(), *pull);
-        if is_new && cause == Cause::Backlog {
+        if !is_new {
+            self.add_duplicate_bytes(size_bytes);
+        } else if cause == Cause::Backlog {
             scheduler.record_progress(peer, subject, view.now);
         }
         Some((cause, sent_at))
@@ -263,162 +196,36 @@ impl BatchPuller {
         self.offers.remove_obsolete(view);
         let pulls = self.chains.iter().flat_map(|chain| &chain.pulls);
         let overdue_peers = BTreeSet::from_iter(
-            pulls.filter(|it| it.is_overdue(scheduler, view)).map(|it| it.peer),
+            pulls.filter(|it| is_overdue(it, scheduler, view)).map(|it| it.peer),
         );
-        let offers = std::mem::take(&mut self.offers.chains);
-        // The chains that are causally first take the credit, so that the others do not wait on disk.
-        let get_rank = |chain: NodeId| {
-            let header = view.state.get_chain(chain).stored_header().filter(|_| backlog.is_behind);
-            header.map_or(0, compute_rank)
+        let (mut planners, mut queue, mut pulls) = (BTreeMap::new(), BinaryHeap::new(), Vec::new());
+        // The heights that are causally first take the credit, so that the others do not wait on disk.
+        let find_next = |chain, planner: &PullPlanner, min_height| {
+            let height = planner.find_height(min_height)?;
+            Some(Reverse((backlog.estimate_rank(chain, height, view), chain, height)))
         };
-        let mut chains = Vec::from_iter(offers.keys().copied());
-        chains.retain(|&chain| !is_covered(chain) && has_capacity(chain, view, outbox));
-        if scheduler.has_capacity() {
-            chains.sort_by_cached_key(|&chain| get_rank(chain));
-        }
-        let old_count = self.pull_count;
-        while !chains.is_empty() {
-            chains.retain(|&chain| {
-                let Some(pull) = self.plan_pull(
-                    (chain, &offers[&chain]),
-                    &overdue_peers,
-                    backlog,
-                    scheduler,
-                    view,
-                ) else {
-                    return false;
-                };
-                self.send_pull(pull, outbox);
-                true
-            });
-        }
-        self.offers.chains = offers;
-        self.pull_count > old_count
-    }
-
-    /// Starts the request for the lowest heights of `chain` that are missing, offered and not awaited.
-    fn plan_pull(
-        &self,
-        (chain, offers): (NodeId, &ChainOffers),
-        overdue_peers: &BTreeSet<NodeId>,
-        backlog: &Backlog,
-        scheduler: &mut Scheduler,
-        view: View,
-    ) -> Option<Pull> {
-        let ChainPulls { pulls, backoffs } = &self.chains[chain.index()];
-        let stored = view.state.get_chain(chain);
-        let stored_height = stored.stored_height();
-        let is_usable = |peer: NodeId| {
-            !overdue_peers.contains(&peer)
-                && backoffs.allows_request(peer, view.now, stored_height)
-                && pulls.iter().all(|pull| pull.peer != peer || pull.is_trusted)
-        };
-        let awaited = Vec::from_iter(pulls.iter().filter(|pull| {
-            pull.is_trusted && !(self.has_budget() && overdue_peers.contains(&pull.peer))
-        }));
-        let body_bytes = stored.stored_header().map_or(0, |header| header.body_bytes as usize);
-        let awaited_count: usize = awaited
-            .iter()
-            .flat_map(|it| it.fetch.list_heights())
-            .filter(|&it| is_missing(chain, it, view))
-            .count();
-        let can_claim = awaited_count * body_bytes < MAX_AWAITED_BYTES;
-        let claims = offers.claims.iter().filter(|it| can_claim && is_usable(*it.0));
-        let claims = BTreeMap::from_iter(claims.map(|(&peer, &height)| (peer, height)));
-        let list_announcers = |height| {
-            offers
-                .announcers
-                .get(&height)
-                .into_iter()
-                .flatten()
-                .copied()
-                .filter(|&it| is_usable(it))
-        };
-        let is_needed = |height: Height| {
-            // A neighbor answers long before a distant peer.
-            let is_awaited = |pull: &&Pull| {
-                (pull.first_needed..=pull.fetch.last).contains(&height)
-                    && (view.peers.topology.is_local(pull.peer)
-                        || list_announcers(height).next().is_none())
-            };
-            is_missing(chain, height, view) && !awaited.iter().any(is_awaited)
-        };
-        let max_height = view.state.get_max_pending_height(chain);
-        let claimed_height =
-            claims.values().copied().max().unwrap_or(stored_height).min(max_height);
-        let claimed = (stored_height.0 + 1..=claimed_height.0).map(Height);
-        let announced =
-            offers.announcers.keys().copied().filter(|&it| list_announcers(it).next().is_some());
-        let first = [
-            claimed.into_iter().find(|&it| is_needed(it)),
-            announced.into_iter().find(|&it| is_needed(it)),
-        ];
-        let first = first.into_iter().flatten().min()?;
-
-        let max_count = (FetchResponse::MAX_BYTES / 2 / body_bytes.max(1)).clamp(1, MAX_RUN_LENGTH);
-        let list_run = || {
-            (0..max_count).map(|it| first + it).take_while(|&it| it <= max_height && is_needed(it))
-        };
-        let size_bytes =
-            body_bytes * list_run().take_while(|&it| it <= claimed_height.max(first)).count();
-        // A backlog takes few large requests, and not one for each new batch.
-        if backlog.is_behind && awaited_count > 0 && first + (max_count - 1) > claimed_height {
-            return None;
-        }
-        let is_bulk = backlog.is_behind || size_bytes >= MIN_BULK_BYTES;
-        // R3: an unproven claim must not use up the credit.
-        let credit_bytes =
-            size_bytes * usize::from(is_bulk && first <= backlog.get_known_height(chain));
-        let is_offered = |peer, height| {
-            claims.get(&peer) >= Some(&height) || list_announcers(height).any(|it| it == peer)
-        };
-        let claimers = claims.keys().copied().filter(|&peer| is_offered(peer, first));
-        let peer = scheduler.select_peer(
-            Subject::Batches(chain, first),
-            credit_bytes,
-            claimers.chain(list_announcers(first)),
-            view,
-        )?;
-
-        // R1: a request may have failed because the peer's batches extend another branch. If this node
-        // has not acked its own, the peer cannot notice. Not every request probes for that, because the
-        // probed batch alone may fill a response. A certified branch differs only after over f faults.
-        let period = if stored_height > stored.certified_height() { 2 } else { 4 };
-        let is_probe = backoffs.count_failures(peer) % period == period - 1
-            && (stored_height > Height(0) && first == stored_height.next())
-            && stored.evidence.is_none();
-        let last = list_run().take_while(|&height| is_offered(peer, height)).last()?;
-        let cause = match list_announcers(first).any(|it| it == peer) {
-            true => Cause::Announcement,
-            false if is_bulk => Cause::Backlog,
-            false => Cause::Claim,
-        };
-        let timeout = view.peers[peer].round_trip.unwrap_or_default().min(MAX_ROUND_TRIP)
-            + if cause == Cause::Announcement {
-                view.timing.response_timeout
-            } else {
-                view.timing.stall_timeout
+        for (&chain, offers) in &self.offers.chains {
+            if !is_covered(chain) && has_capacity(chain, view, outbox) {
+                let (pulls, limits) =
+                    (&self.chains[chain.index()], (&overdue_peers, self.has_budget()));
+                let planner = PullPlanner::new((chain, offers), pulls, limits, backlog, view);
+                queue.extend(find_next(
+                    chain,
+                    &planner,
+                    view.state.get_chain(chain).stored_height().next(),
+                ));
+                planners.insert(chain, planner);
             }
-            + Duration::from_secs(size_bytes as u64) / MIN_BYTES_PER_SECOND
-            + REQUEST_TIMEOUT / 2 * u32::from(is_bulk);
-        let fetch = Fetch::new(
-            FetchKind::Batches,
-            chain,
-            if is_probe { stored_height } else { first },
-            last,
-        );
-        let is_trusted = backoffs.count_failures(peer) == 0;
-        let pull = Pull {
-            peer,
-            fetch,
-            first_needed: first,
-            cause,
-            is_trusted,
-            sent_at: view.now,
-            timeout,
-            received_bytes: 0,
-        };
-        scheduler.insert_request(peer, pull.get_subject(), credit_bytes, view.now).then_some(pull)
+        }
+        while let Some(Reverse((_, chain, height))) = queue.pop() {
+            let planner = planners.get_mut(&chain).expect("a queued chain has a planner");
+            if let Some(pull) = planner.start_pull(height, scheduler) {
+                queue.extend(find_next(chain, planner, pull.fetch.last.next()));
+                pulls.push(pull);
+            }
+        }
+        pulls.iter().for_each(|&pull| self.send_pull(pull, outbox));
+        !pulls.is_empty()
     }
 
     fn send_pull(&mut self, pull: Pull, outbox: &mut Outbox) {
@@ -470,7 +277,7 @@ impl BatchPuller {
                 fetch: Fetch::new(FetchKind::Batches, chain_id, height, height),
                 first_needed: height,
                 cause: Cause::Fork,
-                is_trusted: false,
+                class: PeerClass::Failed,
                 sent_at: view.now,
                 timeout: REQUEST_TIMEOUT,
                 received_bytes: 0,

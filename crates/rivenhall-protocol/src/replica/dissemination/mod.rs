@@ -12,6 +12,7 @@ mod certificates;
 mod links;
 mod offers;
 mod overlay;
+mod pull_planner;
 mod pusher;
 mod ranges;
 mod refetch;
@@ -24,11 +25,12 @@ use std::time::Duration;
 
 use self::ack_puller::AckPuller;
 use self::backlog::Backlog;
-use self::batch_puller::{BatchPuller, Cause};
+use self::batch_puller::BatchPuller;
 use self::certificates::CertificateFetcher;
 use self::links::Links;
 use self::offers::ROUNDS_PER_ROTATION;
 use self::overlay::Overlay;
+use self::pull_planner::Cause;
 use self::pusher::{Item, Pusher};
 use self::ranges::RangeFetcher;
 use self::refetch::Refetcher;
@@ -165,9 +167,9 @@ impl Disseminator {
     ) -> bool {
         let (header, item) = (batch.header(), Item::Batch(batch));
         let pull = self.batch_puller.handle_batch(peer, header, is_new, &mut self.scheduler, view);
-        // What is certified on its arrival comes from a range, or is old for other reasons.
-        let is_old =
-            is_new && header.height <= view.state.get_chain(header.sender).certified_height();
+        // A batch of a downloaded range is certified on its arrival.
+        let is_old = header.height <= view.state.get_chain(header.sender).certified_height()
+            && self.ranges.is_covering_gap(header.sender, view);
         if !(is_old || self.backlog.is_behind || header.signer() == view.state.node()) {
             if is_new && self.overlay.topology.has_relays() {
                 self.responder.cache_batch(batch, LogIndex(0));
@@ -257,15 +259,9 @@ impl Disseminator {
         }
         responder::answer_ack_requests(peer, &update.ack_requests, &mut self.links, view, outbox);
         self.ack_puller.handle_announcements(peer, &update.acks, &self.overlay, view);
-        let has_queue = !self.batch_puller.get_queue_delay(view).is_zero();
-        let offers = &mut self.batch_puller.offers;
-        if self.backlog.is_behind || update.batches.is_empty() {
-            return;
-        }
-        if has_queue {
-            offers.hold_announcements(peer, &update.batches, view);
-            self.activate();
-        } else if offers.insert_announcements(peer, &update.batches, view) {
+        if !self.backlog.is_behind
+            && self.batch_puller.offers.insert_announcements(peer, &update.batches, view)
+        {
             self.has_pull_input = true;
             self.activate();
         }
@@ -402,7 +398,7 @@ impl Disseminator {
     }
 
     fn update_load(&mut self, view: View) {
-        if view.peers.is_congested() {
+        if view.peers.is_congested() || self.backlog.is_behind {
             self.congested_until = view.now + CONGESTION_HOLD_DURATION;
             self.subscriptions.cancel_all(&mut self.links, view);
         }
@@ -420,9 +416,10 @@ impl Disseminator {
         // A node that is behind saves its CPU time for the backlog, and so requests that in large steps.
         if !self.backlog.is_behind || self.round_index.is_multiple_of(ROUNDS_PER_ROTATION) {
             self.announce_acks(view);
-            self.batch_puller.offers.sample_claims(&self.overlay, self.backlog.is_behind, view);
+            self.batch_puller.offers.sample_claims(&self.overlay, view);
         }
-        self.batch_puller.promote_claims(view);
+        self.batch_puller.offers.promote_claims(self.backlog.is_behind, view);
+        self.batch_puller.refill_budget(view.now);
         for (peer, subject) in self.scheduler.expire_requests(view, outbox) {
             match subject {
                 Subject::Batches(chain, first) => {

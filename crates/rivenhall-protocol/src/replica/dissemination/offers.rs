@@ -16,9 +16,6 @@ use crate::types::ids::{Height, NodeId};
 /// liars that occupy all links of a node only delay it.
 pub(super) const ROUNDS_PER_ROTATION: usize = 8;
 
-/// R4. Claims make up for further announcements.
-const MAX_HELD_COUNT: usize = 1024;
-
 #[derive(Clone, Debug, Default)]
 pub(super) struct ChainOffers {
     pub(super) announcers: BTreeMap<Height, Vec<NodeId>>,
@@ -26,8 +23,6 @@ pub(super) struct ChainOffers {
     pub(super) claims: BTreeMap<NodeId, Height>,
 }
 
-/// Each with its chain.
-type Announcements = Vec<(NodeId, Height)>;
 /// The time, and each claim above the stored height: its chain, its peer and its height.
 type Sample = (Duration, Vec<(NodeId, NodeId, Height)>);
 
@@ -37,8 +32,6 @@ pub(super) struct Offers {
     /// Those that are due first and those that wait a round trip longer, each oldest first.
     samples: [VecDeque<Sample>; 2],
     round_index: usize,
-    /// Announcements that may have overtaken a push, oldest first, with their times and peers.
-    held_announcements: VecDeque<(Duration, NodeId, Announcements)>,
 }
 
 fn get_claim(chain: NodeId, peer: NodeId, view: View) -> Height {
@@ -48,31 +41,7 @@ fn get_claim(chain: NodeId, peer: NodeId, view: View) -> Height {
 
 impl Offers {
     pub(super) fn is_empty(&self) -> bool {
-        self.chains.is_empty()
-            && self.held_announcements.is_empty()
-            && self.samples.iter().all(VecDeque::is_empty)
-    }
-
-    pub(super) fn hold_announcements(
-        &mut self,
-        peer: NodeId,
-        batches: &[(NodeId, Height)],
-        view: View,
-    ) {
-        let missing =
-            batches.iter().copied().filter(|it| !view.intake.holds_height(it.0, it.1, view.state));
-        let missing = Vec::from_iter(missing);
-        if !missing.is_empty() && self.held_announcements.len() < MAX_HELD_COUNT {
-            self.held_announcements.push_back((view.now, peer, missing));
-        }
-    }
-
-    pub(super) fn release_announcements(&mut self, delay: Duration, view: View) {
-        while let Some((_, peer, batches)) =
-            self.held_announcements.pop_front_if(|it| view.now >= it.0 + delay)
-        {
-            self.insert_announcements(peer, &batches, view);
-        }
+        self.chains.is_empty() && self.samples.iter().all(VecDeque::is_empty)
     }
 
     /// Returns whether any is missing.
@@ -98,7 +67,7 @@ impl Offers {
         has_missing
     }
 
-    pub(super) fn sample_claims(&mut self, overlay: &Overlay, is_behind: bool, view: View) {
+    pub(super) fn sample_claims(&mut self, overlay: &Overlay, view: View) {
         self.round_index = (self.round_index + 1) % ROUNDS_PER_ROTATION;
         let links = BTreeSet::from_iter(overlay.list_links());
         let is_sampled = |peer: &NodeId| {
@@ -113,9 +82,7 @@ impl Offers {
             for claim @ (_, peer, _) in claims.filter(|claim| claim.2 > stored_height) {
                 // A gap is usually the whole region's, and a few copies across regions repair it.
                 let is_prompt = links.contains(&peer)
-                    && (is_behind
-                        || overlay.topology.is_local(peer)
-                        || overlay.is_first_repairer(chain));
+                    && (overlay.topology.is_local(peer) || overlay.is_first_repairer(chain));
                 samples[usize::from(!is_prompt)].push(claim);
             }
         }
@@ -124,9 +91,15 @@ impl Offers {
         }
     }
 
-    /// Makes offers of the claims that are older than `delay`.
-    pub(super) fn promote_claims(&mut self, delay: Duration, view: View) {
+    /// Makes offers of the claims that are older than the repair delay.
+    pub(super) fn promote_claims(&mut self, is_behind: bool, view: View) {
+        // A batch that waits in this node's own queue looks lost, and a request would lengthen that.
+        let delay = view.timing.repair_delay
+            + view.peers.input_delay()
+            + MAX_ROUND_TRIP * u32::from(view.peers.is_congested());
         for (samples, delay) in self.samples.iter_mut().zip([delay, delay + MAX_ROUND_TRIP]) {
+            // No push is on its way to a node that is behind.
+            let delay = delay * u32::from(!is_behind);
             while let Some((_, sample)) = samples.pop_front_if(|it| view.now >= it.0 + delay) {
                 for (chain, peer, height) in sample {
                     if height > view.state.get_chain(chain).stored_height() {

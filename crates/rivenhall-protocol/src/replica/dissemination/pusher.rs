@@ -98,6 +98,16 @@ fn select_relay(
     second.filter(|&node| !is_congested(node)).or(Some(first))
 }
 
+/// A batch in a queue is requested from other neighbors too, and then arrives twice. So if either
+/// end has a queue, the neighbor pulls it, once and in causal order.
+fn can_push_locally(feed: Feed, peer: NodeId, links: &mut Links, view: View) -> bool {
+    match links.request_credit(peer, view) {
+        Credit::None => false,
+        _ if feed.lane == Lane::Acks => true,
+        credit => credit == Credit::Relay && links.get_own_load() == NodeLoad::Normal,
+    }
+}
+
 fn announce_item(item: Item, peer: NodeId, links: &mut Links, view: View) {
     if view.peers[peer].load == NodeLoad::Behind {
         return;
@@ -217,7 +227,8 @@ impl Pusher {
                 || !overlay.is_full_mesh());
         let neighbors = overlay.neighbors.iter().copied().filter(|_| is_relaying);
         for peer in neighbors.filter(is_receiver) {
-            receivers.add_peer(peer, is_pushing && links.can_push(peer, view), view);
+            let is_pushed = is_pushing && can_push_locally(feed, peer, links, view);
+            receivers.add_peer(peer, is_pushed, view);
         }
         self.add_subscribers(feed, &mut receivers, links, view);
         receivers.announced.iter().for_each(|&peer| announce_item(item, peer, links, view));

@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 
 use super::download::Download;
 use crate::replica::dissemination::backlog::Backlog;
-use crate::replica::dissemination::batch_puller::compute_rank;
 use crate::replica::dissemination::scheduler::Scheduler;
 use crate::replica::outbox::Outbox;
 use crate::replica::view::View;
+use crate::types::header::Header;
 use crate::types::ids::{Height, NodeId};
 use crate::types::range::{RangeId, RangePosition, VerifiedRange};
 
@@ -31,6 +31,11 @@ pub(super) struct Stream {
     /// Whether to request the next range even if no estimate says that it is closed, because
     /// peers may hold it only as shards.
     pub(super) may_be_compacted: bool,
+}
+
+/// A batch's rank is at least that of every batch in its causal past, if their senders are honest.
+fn compute_rank(header: &Header) -> u64 {
+    header.dependencies.values().fold(0, |sum, height| height.0.saturating_add(sum))
 }
 
 impl Stream {
