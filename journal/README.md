@@ -6,6 +6,7 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | Entry | Decision |
 |---|---|
 | [where-the-time-goes](where-the-time-goes.md) | The main job beside its limit, by stage and by use of the cores |
+| [reference-runs](reference-runs.md) | Each set of 64 machines: its questions and its tables |
 | [roofline](roofline.md) | The limits of the network, disk and CPU, and other systems on the same machines |
 | [test-time](test-time.md) | Builds together, then checks side by side on disjoint cores |
 | [ack-scheme](ack-scheme.md) | Cumulative signed acks to every node; linear certificates |

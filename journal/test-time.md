@@ -28,3 +28,13 @@ Disjoint cores do not protect a check from other programs, so these runs show on
 
 The builds take about 2,700 CPU seconds and the checks 3,700, so 32 cores need at least 200 s, and 2 cores 53 minutes. The Python step is
 the longest one that more cores do not shorten: the ledger's crash test waits for two minutes.
+
+## Runs on a quiet machine
+
+At cafb5a1, 32 cores took 417 s from a fresh clone and 220 s with warm builds. The system packages were installed.
+
+## A restart that raced the kill
+
+One of three runs of cafb5a1 failed in the command-line test of `settle`. Dropping a test's process sent `SIGKILL` and did not wait, so a
+node that the test restarted at once could find its predecessor still alive. I first suspected the test's wait for a short phase, but in all
+six failures of 60 runs under load, one to three restarted nodes never connected. The drop now waits for the exit, and 80 of 80 runs pass.

@@ -65,7 +65,6 @@ impl Process {
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .stderr(Stdio::piped())
-            .kill_on_drop(true)
             .spawn()
             .unwrap();
         Self { stdout: child.stdout.take().map(BufReader::new), child }
@@ -115,6 +114,17 @@ impl Process {
         let (status, stdout, stderr) =
             run_with_timeout(async { tokio::join!(self.child.wait(), stdout, stderr) }).await;
         CommandResult { status: status.unwrap().code(), stdout, stderr }
+    }
+}
+
+impl Drop for Process {
+    /// A killed node holds its directory's lock and its ports until it has exited, which would make
+    /// the start of its successor fail.
+    fn drop(&mut self) {
+        self.child.start_kill().unwrap();
+        while self.child.try_wait().unwrap().is_none() {
+            std::thread::sleep(Duration::from_millis(1));
+        }
     }
 }
 
