@@ -20,7 +20,7 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [pacing](pacing.md) | Intervals follow a token bucket and the lateness of timeouts |
 | [replica-cost](replica-cost.md) | A work list of chains, running counts of votes, and the cost of lagging |
 | [log-writes](log-writes.md) | Coalesced commits; buffered writes by default |
-| [serial-syncs](serial-syncs.md) | Overlapping commits, and a copy of the log's tail instead of a second sync |
+| [serial-syncs](serial-syncs.md) | On a slow device that is not busy, overlapping commits and a copy of the log's tail |
 | [log-index](log-index.md) | One immutable index per segment |
 | [retention](retention.md) | Retire, then delete; a budget that is spent, not checked |
 | [clock-steps](clock-steps.md) | Monotonic ages, and a wall clock that must be confirmed |

@@ -46,3 +46,18 @@ file fails the start, as one in the log does, until the operator starts the node
 | 137ed73: the datagram rate | As strict for the pacer. No changed test checks that `start_block` consults it. The new assertion on the send buffer also passes if `configure_remote` does nothing. |
 | f762577: the proxies | No test changed. Each link keeps its order, queue limit and partition. `local-128.toml` is new, and 947bbf4 lowered it from 500 to 200 messages/s without a recorded reason. |
 | 0c602cc: ten packets | No assertion changed. The model is slower with 1,500-byte packets, and the same with 60,000-byte ones. |
+
+## A second reading
+
+Another model, which had written none of the code, read the whole scheme at cafb5a1, with both fixes. It found no further way to lose a statement.
+
+| Question | Reason |
+|---|---|
+| Can a missing segment's copy be skipped? | Only if a proof covers it or a later segment exists. The log then ends before that proof, which is damage. |
+| Can a power loss alone mark that loss? | The segment's name is synced first. A deleted segment has a successor, and a truncation marks its loss first. |
+| Can a full disk remove a needed copy? | The removed file was free, so a higher proof than its own is durable. |
+| Does a start's write-back leave a hole that passes for damage? | Records behind a hole state only true proofs, which are below it. |
+
+It added the cases that the random test lacked, and all passed at once: a missing copy or mark, a start that is interrupted at any of its first 20 file
+operations and then damaged, and switching the copies on and off between commits. One gap remains, and needs two faults: if a full disk prevents a start
+from writing the mark, that start still removes the copies, so the last own batch has no proof until the next commit.

@@ -112,3 +112,35 @@ instead of 0.12, mostly for acking as often as on a fast disk.
 With the new disk model in the simulator's runs without faults, two tests failed through their other random draws: a flood caused a
 queue of 19% instead of 25%, and in one of 12 seeds two distant followers still had 85 batches to fetch after 28 s. Those runs keep the old model.
 The second failure shows that catching up across 330 ms depends on chance, which is not fixed here.
+
+## Overlapping only on a device that is slow without being busy
+
+**Problem.** Commits overlapped whenever one took over 2 ms. With 32 nodes on one saturated disk, p99 was then 1,141 to 1,452 ms, against 625 to
+1,159 at 5fc7d67. A busy device has slow syncs too, and answers more syncs and copies with slower ones. And at 10,000/s with 20 ms syncs, a series' first
+copy exceeded 256 KiB, so that no later one was ever written.
+
+| Option | Result |
+|---|---|
+| Compare with the lowest sync time since the start | Rejected by reasoning: it never notices that a device has become slower. |
+| Compare with the time before overlapping, and back off | Rejected by reasoning: on a shared device, the others' overlap is part of that time. |
+| Never overlap, and keep one copy beside the segment's sync | Not built. It is much simpler, but each of four steps waits half a sync: about 140 ms instead of 100. |
+| **Overlap while half of the last 16 syncs are within 25% of the fastest, which takes at least 4 ms** | Chosen. Otherwise the log works as at 5fc7d67, without copies. |
+
+Copies now take up to 1 MiB, and commits start 6 times per sync instead of 12.
+
+`experiments/shared_device.c` emulates one device for all nodes, and counts its work. One run of 8 s each, with the `simulation` profile (5fc7d67: its
+release build), on 4 cores of a machine with a load average of 30 to 60. Bytes include the zeros of the spares.
+
+| Case | Build | p50; p99, ms | Cores per node | Syncs per message and node | KB per message and node |
+|---|---|---|---|---|---|
+| 8 nodes, 2,000/s; 100 MB/s and 1 ms per sync for all | 5fc7d67 | 1,069; 1,269 | 0.11 | 0.021 | 5.5 |
+| | Always overlapping | 1,404; 1,885 | 0.14 | 0.029 | 5.1 |
+| | **Now** | 1,018; 1,269 | 0.09 | 0.021 | 5.8 |
+| 4 nodes, 10,000/s; 20 ms of latency | 5fc7d67 | 309; 453 | 0.27 | 0.007 | 4.2 |
+| | Always overlapping | 276; 550 | 0.33 | 0.014 | 4.2 |
+| | **Now** | 128; 229 | 0.46 | 0.042 | 8.8 |
+| 4 nodes, 1,000/s; 20 ms of latency | 5fc7d67 | 272; 326 | 0.10 | 0.057 | 2.4 |
+| | Always overlapping | 97; 108 | 0.42 | 0.60 | 8.0 |
+| | **Now** | 103; 117 | 0.37 | 0.44 | 7.8 |
+
+The CPU at 1,000/s is mostly that of small batches and acks, as on a fast disk: the log's threads take a fifth of it.

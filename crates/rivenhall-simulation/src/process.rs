@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use rand::RngExt;
 use rivenhall_protocol::{LogIndex, NodeId, Output, Record, Replica};
 use rivenhall_storage::{
     CommitSchedule, Maintainer, PendingSync, StorageError, StoreReader, StoreWriter,
@@ -235,6 +236,16 @@ fn write_records(world: &mut World, id: ProcessId) {
     handle_writer_result(world, id, result);
 }
 
+/// A real node switches by the times of its syncs, and every order of switches must be safe.
+fn draw_overlap(world: &mut World, id: ProcessId) {
+    if !world.config.fault_duration.is_zero() && world.random.random_ratio(1, 20) {
+        let interval = world.random.draw_one([None, Some(2 * MILLISECOND)]);
+        let process = world.get_process(id);
+        process.commit_schedule.overlap_interval = interval;
+        process.writer.allow_copies(interval.is_some());
+    }
+}
+
 /// How long a sync waits for the disk, and how long it then takes.
 fn draw_sync_times(world: &mut World, id: ProcessId) -> [Duration; 2] {
     let stalled_until = world.machines[id.machine].disk_stalled_until;
@@ -272,12 +283,12 @@ fn handle_writer_result(world: &mut World, id: ProcessId, result: Result<(), Sto
     while let Some(sync) = world.get_process(id).writer.poll_sync() {
         schedule_sync(world, id, sync);
     }
-    let now = world.now;
     let process = world.get_process(id);
     let (durable_index, is_disk_full) = (process.writer.get_durable_index(), result.is_err());
     let progress = (durable_index, is_disk_full);
     if std::mem::replace(&mut process.log_progress, progress) != progress {
-        process.commit_schedule.handle_durable(now, durable_index);
+        process.commit_schedule.handle_durable(durable_index);
+        draw_overlap(world, id);
         checks::check_commit(world, id.machine, durable_index);
         world.pass_input(id, |replica, _| {
             replica.handle_durable(durable_index);

@@ -1,39 +1,63 @@
 //! When a driver starts the next commit.
 //!
-//! Waiting for the running commit would cost half a sync at each step of a message. On a fast disk
-//! that is less than another thread and sync cost, so only slow commits overlap
-//! (`journal/serial-syncs.md`).
+//! One commit runs at a time, so a backlog makes commits larger and cheaper per message. That costs half
+//! a sync at each step of a message, and a second sync after an own batch. Overlapping commits with tail
+//! copies avoid both, for up to three times the bytes and many times the syncs. So they are used only
+//! on a device that is slow without being busy (`journal/serial-syncs.md`).
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use rivenhall_protocol::LogIndex;
 
-/// Most commits on a local SSD have ended by then.
-const MIN_OVERLAP_DELAY: Duration = Duration::from_millis(2);
-/// On a slower disk, commits start this many times per sync.
-const COMMITS_PER_SYNC: u32 = 12;
+/// Below this, overlapping gains a message less than 10 ms.
+const MIN_SLOW_SYNC_TIME: Duration = Duration::from_millis(4);
+/// A third of a second with syncs of 20 ms.
+const SYNC_SAMPLE_COUNT: usize = 16;
+/// Overlapping commits start this many times per sync. Twice as many gain 4% at twice the cost.
+const COMMITS_PER_SYNC: u32 = 6;
 /// Each takes up to two threads.
-const MAX_RUNNING_COUNT: usize = 16;
+const MAX_RUNNING_COUNT: usize = 8;
+
+/// The durations of the segment's last syncs.
+#[derive(Default)]
+pub struct SyncTimes(VecDeque<Duration>);
+
+impl SyncTimes {
+    pub fn record_sync(&mut self, duration: Duration) {
+        self.0.truncate(SYNC_SAMPLE_COUNT - 1);
+        self.0.push_front(duration);
+    }
+
+    /// The time between overlapping commits, or `None` if they should not overlap. A fixed latency is
+    /// about the same for most syncs. A wait for the device or for a core is not, and more syncs would
+    /// prolong it.
+    pub fn get_overlap_interval(&self) -> Option<Duration> {
+        let min_time = *self.0.iter().min().filter(|&&it| it >= MIN_SLOW_SYNC_TIME)?;
+        let similar_count = self.0.iter().filter(|&&it| it <= min_time * 5 / 4).count();
+        (similar_count >= SYNC_SAMPLE_COUNT / 2).then(|| min_time / COMMITS_PER_SYNC)
+    }
+}
 
 /// Times are durations since any fixed instant.
 #[derive(Default)]
 pub struct CommitSchedule {
+    /// The last result of [`SyncTimes::get_overlap_interval`].
+    pub overlap_interval: Option<Duration>,
     /// The last index and the start of each running commit.
     running: VecDeque<(LogIndex, Duration)>,
     started_at: Duration,
-    last_latency: Duration,
 }
 
 impl CommitSchedule {
     /// `interval` is the replica's least time between commits. `None` until a commit has ended.
     pub fn get_next_start(&self, interval: Duration) -> Option<Duration> {
-        let overlap_delay = match self.running.len() {
+        let overlap_interval = match self.running.len() {
             0 => Duration::ZERO,
             MAX_RUNNING_COUNT.. => return None,
-            _ => MIN_OVERLAP_DELAY.max(self.last_latency / COMMITS_PER_SYNC),
+            _ => self.overlap_interval?,
         };
-        Some(self.started_at + interval.max(overlap_delay))
+        Some(self.started_at + interval.max(overlap_interval))
     }
 
     pub fn handle_start(&mut self, now: Duration, last_index: LogIndex) {
@@ -41,10 +65,8 @@ impl CommitSchedule {
         self.started_at = now;
     }
 
-    pub fn handle_durable(&mut self, now: Duration, durable_index: LogIndex) {
-        while let Some((_, started_at)) = self.running.pop_front_if(|it| it.0 <= durable_index) {
-            self.last_latency = now - started_at;
-        }
+    pub fn handle_durable(&mut self, durable_index: LogIndex) {
+        self.running.retain(|&(last_index, _)| last_index > durable_index);
     }
 
     pub fn is_committing(&self) -> bool {
@@ -57,18 +79,32 @@ mod tests {
     use super::*;
 
     #[test]
-    fn commits_overlap_only_after_a_delay_and_up_to_a_limit() {
+    fn commits_overlap_only_at_their_interval_and_up_to_a_limit() {
         let (mut schedule, to_duration) = (CommitSchedule::default(), Duration::from_millis);
         let get_start_ms = |schedule: &CommitSchedule, interval_ms| {
             schedule.get_next_start(to_duration(interval_ms)).map(|it| it.as_millis())
         };
         schedule.handle_start(to_duration(100), LogIndex(1));
-        assert_eq!([0, 15].map(|it| get_start_ms(&schedule, it)), [Some(102), Some(115)]);
-        schedule.handle_durable(to_duration(220), LogIndex(1));
-        assert_eq!(get_start_ms(&schedule, 0), Some(100));
-        schedule.handle_start(to_duration(300), LogIndex(2));
-        assert_eq!(get_start_ms(&schedule, 0), Some(310));
-        (3..18).for_each(|index| schedule.handle_start(to_duration(400), LogIndex(index)));
         assert_eq!(get_start_ms(&schedule, 0), None);
+        schedule.overlap_interval = Some(to_duration(2));
+        assert_eq!([0, 15].map(|it| get_start_ms(&schedule, it)), [Some(102), Some(115)]);
+        schedule.handle_durable(LogIndex(1));
+        assert_eq!(get_start_ms(&schedule, 0), Some(100));
+        (2..10).for_each(|index| schedule.handle_start(to_duration(400), LogIndex(index)));
+        assert_eq!(get_start_ms(&schedule, 0), None);
+    }
+
+    #[test]
+    fn commits_overlap_only_while_syncs_are_slow_and_uniform() {
+        let mut times = SyncTimes::default();
+        let mut get_interval_ms = |cycle_ms: &[u64]| {
+            let durations = cycle_ms.iter().cycle().map(|&it| Duration::from_millis(it));
+            durations.take(SYNC_SAMPLE_COUNT).for_each(|it| times.record_sync(it));
+            times.get_overlap_interval().map(|it| it.as_millis())
+        };
+        assert_eq!(get_interval_ms(&[3]), None);
+        assert_eq!(get_interval_ms(&[24, 25, 29, 90]), Some(4));
+        assert_eq!(get_interval_ms(&[24, 35, 50, 90]), None);
+        assert_eq!(get_interval_ms(&[60]), Some(10));
     }
 }

@@ -40,7 +40,7 @@ mod writer;
 #[cfg(feature = "simulation")]
 pub use archive::MemoryArchive;
 pub use archive::{ArchiveBackend, ArchiveContext, ArchiveOptions, Archiver};
-pub use commit_schedule::CommitSchedule;
+pub use commit_schedule::{CommitSchedule, SyncTimes};
 #[cfg(feature = "simulation")]
 pub use envelope::update_checksums;
 pub use error::{Damage, StorageError};

@@ -39,12 +39,24 @@ pub fn prepare_store(
 /// Precedes the removal of what a start has found unreadable. After a failed read, the data may be
 /// intact, also on other nodes that share the device. So only a start that has the loss marked
 /// already, as with `--restored`, continues.
-pub(crate) fn check_read_failures(directory: &Directory) -> Result<()> {
+fn check_read_failures(directory: &Directory) -> Result<()> {
     match directory.get_read_failure() {
         Some(cause) if directory.open_file(FileName::DiskLoss)?.is_none() => {
             Err(StorageError::ReadFailedAtStart { cause })
         }
         _ => Ok(()),
+    }
+}
+
+/// Runs `read`, for which `None` means invalid content that a start may discard. Fails instead if
+/// the device has failed a read meanwhile.
+pub(crate) fn read_discardable<T>(
+    directory: &Directory,
+    read: impl FnOnce() -> Result<Option<T>>,
+) -> Result<Option<T>> {
+    match directory.detect_read_failure(read)? {
+        (None, true) => check_read_failures(directory).map(|()| None),
+        (value, _) => Ok(value),
     }
 }
 

@@ -35,6 +35,10 @@ pub(crate) enum SyncTarget {
 pub struct FinishedSync(pub(crate) Result<SyncTarget>);
 
 impl PendingSync {
+    pub fn is_segment_sync(&self) -> bool {
+        matches!(self.target, SyncTarget::Segment(_))
+    }
+
     /// Blocks until the disk has answered.
     pub fn run(self) -> FinishedSync {
         FinishedSync(self.sync_files().map(|()| self.target))

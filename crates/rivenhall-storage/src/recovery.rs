@@ -64,14 +64,19 @@ impl<'a> Recovery<'a> {
         // Case 4. A killed process may also have left entries that a power loss would revert.
         directory.remove_temporary_files()?;
         directory.sync_entries()?;
-        restore_tail_copies(directory, identity.salt)?;
+        let mut proven_index = restore_tail_copies(directory, identity.salt)?;
         let mut has_dropped = false;
         loop {
             let mut recovery = Self::load_checkpoint(directory, committee, node, identity)?;
+            recovery.synced_index = recovery.synced_index.max(proven_index);
             match recovery.recover_log() {
                 // Only once: the dropped records were the proof that those before them are synced.
                 Ok(()) if !has_dropped && recovery.drop_unsynced_records()? => has_dropped = true,
-                Err(error) if error.is_damage() => recovery.discard_unreadable_suffix(&error)?,
+                Err(error) if error.is_damage() => {
+                    recovery.discard_unreadable_suffix(&error)?;
+                    // That has removed the mark and the copies.
+                    proven_index = LogIndex(0);
+                }
                 result => return result.map(|()| recovery),
             }
         }
@@ -92,7 +97,7 @@ impl<'a> Recovery<'a> {
             .and_then(|checkpoint| checkpoint.state)
             .unwrap_or_else(|| DurableState::new(committee.clone(), node));
         catalog.checkpoint_index = state.last_index();
-        let synced_index = read_proven_index(directory, &identity.salt)?.max(state.last_index());
+        let synced_index = state.last_index();
         Ok(Self { directory, committee, identity, state, catalog, replayed_bytes: 0, synced_index })
     }
 
@@ -256,31 +261,28 @@ impl<'a> Recovery<'a> {
     }
 }
 
-/// The highest index that the sync mark or a tail copy proves synced.
-fn read_proven_index(directory: &Directory, salt: &Salt) -> Result<LogIndex> {
-    let marked_index = SyncMark::read_index(directory, salt)?.unwrap_or_default();
-    let copies = TailCopies::read_files(directory, salt)?;
-    Ok(copies.iter().map(|(range, _)| range.synced_index).fold(marked_index, LogIndex::max))
-}
-
-/// Case 15. No sync: the copies stay until the active segment is recovered and synced.
-fn restore_tail_copies(directory: &Directory, salt: Salt) -> Result<()> {
-    let (files, proven_index) = (directory.list_files()?, read_proven_index(directory, &salt)?);
-    for (range, content) in TailCopies::read_files(directory, &salt)? {
+/// Case 15. No sync: the copies stay until the active segment is recovered and synced. Returns the
+/// highest index that the sync mark or a copy proves synced.
+fn restore_tail_copies(directory: &Directory, salt: Salt) -> Result<LogIndex> {
+    let (files, copies) = (directory.list_files()?, TailCopies::read_files(directory, &salt)?);
+    let marked_index = SyncMark::read_index(directory, &salt)?.unwrap_or_default();
+    let proven_index = copies.iter().map(|it| it.0.synced_index).fold(marked_index, LogIndex::max);
+    for (range, content) in copies {
         if range.last_index <= proven_index || is_sealed(&files, range.segment_index) {
             continue;
         }
         let name = FileName::Segment(range.segment_index);
         // Case 16. A segment's name is durable before any copy of its records is written.
         let Some(file) = directory.open_file(name)? else {
-            return mark_loss(directory, &format!("{name} is missing, but has a tail copy"));
+            mark_loss(directory, &format!("{name} is missing, but has a tail copy"))?;
+            break;
         };
         // Otherwise a record before it is lost.
         if range.offset <= file.get_size_bytes()? {
             file.write_at([&content[..]], range.offset)?;
         }
     }
-    Ok(())
+    Ok(proven_index)
 }
 
 /// An index file is written only after the next segment is durable, so it also reveals the loss

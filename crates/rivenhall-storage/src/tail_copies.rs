@@ -13,14 +13,15 @@ use crate::directory::{Directory, FileName, NamedFile};
 use crate::envelope::{Envelope, PREFIX_BYTES};
 use crate::error::{Result, ignore_disk_full};
 use crate::identity::Salt;
-use crate::loss::check_read_failures;
+use crate::loss::read_discardable;
 use crate::segment::{EncodedHeader, list_parts};
 
 const MAGIC: &[u8; 8] = b"RVNHTAIL";
 const FIELD_BYTES: usize = 4 * size_of::<u64>();
 
-/// Writing this again takes 2 ms of a network disk with 125 MB/s, which is less than its sync.
-const MAX_FILE_BYTES: usize = 256 << 10;
+/// The first copy of a series has the records of up to two syncs, here 25 MB/s with syncs of 20 ms.
+/// With both series, that is 75 MB/s of a network disk's 125.
+const MAX_FILE_BYTES: usize = 1 << 20;
 /// A file's sync takes three times as long if it has grown, so sizes are powers of two from here.
 const MIN_FILE_BYTES: usize = 32 << 10;
 /// A file is in use for up to two syncs of the segment and one of a later copy.
@@ -105,15 +106,18 @@ impl TailCopies {
         }
     }
 
-    /// Returns the intact copies with their bytes, by ascending offset.
+    /// Returns the intact copies with their bytes, by ascending offset. One that the device fails to
+    /// read is an error, because it may be a commit's only instance.
     pub(crate) fn read_files(
         directory: &Directory,
         salt: &Salt,
     ) -> Result<Vec<(TailRange, Bytes)>> {
-        let mut copies = Vec::new();
+        let (envelope, mut copies) = (Envelope { magic: MAGIC, salt }, Vec::new());
         for name in directory.list_files()? {
             if matches!(name, FileName::Tail(_))
-                && let Some(mut body) = read_body(directory, name, salt)?
+                && let Some(file) = directory.open_file(name)?
+                && let Some(mut body) =
+                    read_discardable(directory, || envelope.read_body(&file, 0))?
                 && body.len() >= FIELD_BYTES
             {
                 let [synced_index, last_index, segment_index] =
@@ -247,15 +251,4 @@ impl TailCopies {
         let prefix = Envelope { magic: MAGIC, salt: &self.salt }.encode_prefix(body);
         file.write_at([&prefix, body, padding], 0).map(|()| (file, is_new))
     }
-}
-
-/// `None` if the copy is torn. One that the device fails to read may be a commit's only instance.
-fn read_body(directory: &Directory, name: FileName, salt: &Salt) -> Result<Option<Bytes>> {
-    let Some(file) = directory.open_file(name)? else { return Ok(None) };
-    let envelope = Envelope { magic: MAGIC, salt };
-    let (body, has_failed) = directory.detect_read_failure(|| envelope.read_body(&file, 0))?;
-    if body.is_none() && has_failed {
-        check_read_failures(directory)?;
-    }
-    Ok(body)
 }

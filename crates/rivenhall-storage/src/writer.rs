@@ -28,6 +28,7 @@ pub struct StoreWriter {
     /// Another handle of `segment`, opened before the first write to it.
     sync_file: Option<Arc<NamedFile>>,
     tail_copies: TailCopies,
+    may_copy: bool,
     /// They wait for space, or for the segment's last sync before it is sealed.
     unwritten: Vec<Entry>,
     /// In log order, and all in `segment`.
@@ -75,6 +76,7 @@ impl StoreWriter {
         let synced_index = store.catalog.read().progress.last_index;
         Self {
             tail_copies: TailCopies::new(store.identity.salt, store.options.disk_budget_bytes),
+            may_copy: true,
             store,
             segment,
             sync_file: None,
@@ -113,6 +115,11 @@ impl StoreWriter {
             }
             Ok(())
         })
+    }
+
+    /// Without tail copies, later commits wait for the segment, and with an own batch also for the mark.
+    pub fn allow_copies(&mut self, may_copy: bool) {
+        self.may_copy = may_copy;
     }
 
     /// The next sync to run. Poll it after every other call, also one that has found the disk full.
@@ -274,6 +281,9 @@ impl StoreWriter {
         let commit = WrittenCommit { last_index, offset: start.offset, records: written };
         self.tail_copies.handle_write(commit);
 
+        if !self.may_copy {
+            return Ok(());
+        }
         // The segment counts as one instance only if its sync can start now.
         let copy_count = usize::from(self.is_segment_syncing) + usize::from(needs_proof);
         [Series::First, Series::Second][..copy_count].iter().try_for_each(|&it| self.copy_tail(it))

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use rivenhall_protocol::{LogIndex, Record, Replica};
-use rivenhall_storage::{CommitSchedule, PendingSync, StorageError, StoreWriter};
+use rivenhall_storage::{CommitSchedule, PendingSync, StorageError, StoreWriter, SyncTimes};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -26,6 +26,7 @@ pub(super) struct Progress {
     pub(super) durable_index: LogIndex,
     /// The next commit waits for space on the file system.
     pub(super) is_disk_full: bool,
+    overlap_interval: Option<Duration>,
 }
 
 /// The engine's side. Commits that it has started also end after it is dropped.
@@ -46,11 +47,13 @@ impl Log {
         stage_trace: StageTrace,
         metrics: Arc<Metrics>,
     ) -> Self {
-        let reported = Progress { durable_index: writer.get_durable_index(), is_disk_full: false };
+        let (running, sync_times) = Default::default();
+        let state = State { writer, running, sync_times, stage_trace };
+        let reported = state.get_progress(false);
         let (progress_sender, progress) = watch::channel(reported);
         let committer = Committer {
             queued: Mutex::default(),
-            state: Mutex::new(State { writer, running: VecDeque::new(), stage_trace }),
+            state: Mutex::new(state),
             runtime,
             supervisor,
             progress: progress_sender,
@@ -89,7 +92,8 @@ impl Log {
     pub(super) fn poll_progress(&mut self) -> Option<Progress> {
         let progress = *self.progress.borrow_and_update();
         (std::mem::replace(&mut self.reported, progress) != progress).then(|| {
-            self.schedule.handle_durable(self.clock_origin.elapsed(), progress.durable_index);
+            self.schedule.handle_durable(progress.durable_index);
+            self.schedule.overlap_interval = progress.overlap_interval;
             progress
         })
     }
@@ -110,6 +114,7 @@ struct Committer {
 struct State {
     writer: StoreWriter,
     running: VecDeque<Commit>,
+    sync_times: SyncTimes,
     stage_trace: StageTrace,
 }
 
@@ -130,8 +135,12 @@ impl Committer {
     /// Runs `sync`, or else commits the queued records. Continues while the writer has more work.
     fn run_job(self: &Arc<Self>, mut sync: Option<PendingSync>) -> Result<()> {
         loop {
+            let started_at =
+                sync.as_ref().filter(|it| it.is_segment_sync()).map(|_| Instant::now());
             let finished = sync.map(PendingSync::run);
+            let sync_time = started_at.map(|time| time.elapsed());
             let mut state = self.state.lock();
+            sync_time.into_iter().for_each(|duration| state.sync_times.record_sync(duration));
             let result = match finished {
                 Some(finished) => state.writer.finish_sync(finished),
                 None => {
@@ -171,7 +180,7 @@ impl Committer {
 
     /// Takes the lock, which keeps the reports in order.
     fn report_progress(&self, mut state: MutexGuard<'_, State>, is_disk_full: bool) {
-        let progress = Progress { durable_index: state.writer.get_durable_index(), is_disk_full };
+        let progress = state.get_progress(is_disk_full);
         if !self.progress.send_if_modified(|it| std::mem::replace(it, progress) != progress) {
             return;
         }
@@ -188,6 +197,11 @@ impl Committer {
 }
 
 impl State {
+    fn get_progress(&self, is_disk_full: bool) -> Progress {
+        let overlap_interval = self.sync_times.get_overlap_interval();
+        Progress { durable_index: self.writer.get_durable_index(), is_disk_full, overlap_interval }
+    }
+
     fn start_commit(&mut self, records: Vec<(LogIndex, Record)>) -> Result<(), StorageError> {
         if let Some(&(last_index, _)) = records.last() {
             let has_delivery = records.iter().any(|(_, record)| match record {
@@ -201,6 +215,7 @@ impl State {
                 (self.stage_trace.sample_records(&records), Instant::now());
             self.running.push_back(Commit { last_index, started_at, has_delivery, sampled_steps });
         }
+        self.writer.allow_copies(self.sync_times.get_overlap_interval().is_some());
         self.writer.start_commit(records)
     }
 }

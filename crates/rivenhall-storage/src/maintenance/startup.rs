@@ -8,7 +8,7 @@ use super::spares::MAX_LEGACY_NUMBER;
 use crate::directory::{Directory, FileName, IoMode};
 use crate::error::Result;
 use crate::identity::{Identity, Salt};
-use crate::loss::check_read_failures;
+use crate::loss::read_discardable;
 use crate::manifest::Manifest;
 use crate::segment::{Position, Segment, SegmentReader};
 
@@ -49,12 +49,7 @@ pub(crate) fn prepare_directory(directory: &Directory, salt: Salt) -> Result<Man
 
 /// Like [`find_first_index`]. An unreadable spare may be the newest segment.
 fn read_spare(directory: &Directory, name: FileName, salt: Salt) -> Result<Option<LogIndex>> {
-    let (index, has_failed) =
-        directory.detect_read_failure(|| find_first_index(directory, name, salt))?;
-    if index.is_none() && has_failed {
-        check_read_failures(directory)?;
-    }
-    Ok(index)
+    read_discardable(directory, || find_first_index(directory, name, salt))
 }
 
 /// The index of the file's first record, if that is valid as the start of a segment.

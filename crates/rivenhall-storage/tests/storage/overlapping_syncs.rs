@@ -34,7 +34,10 @@ fn run_with_power_losses(seed: u64, check: fn(&MemoryFileSystem, LogIndex, &mut 
     while groups.len() + pending.len() + finished.len() > 0 {
         // In some runs, most syncs last for several commits.
         match random.random_range(0..[5, 8][seed as usize / 6 % 2]) {
-            4.. if let Some(group) = groups.next() => writer.start_commit(group.clone()).unwrap(),
+            4.. if let Some(group) = groups.next() => {
+                writer.allow_copies(seed % 5 < 3 || random.random());
+                writer.start_commit(group.clone()).unwrap();
+            }
             0 | 1 if !pending.is_empty() => {
                 let sync: PendingSync = pending.swap_remove(random.random_range(..pending.len()));
                 finished.push(sync.run());
@@ -55,11 +58,29 @@ fn run_with_power_losses(seed: u64, check: fn(&MemoryFileSystem, LogIndex, &mut 
     assert_eq!(writer.get_durable_index(), HISTORY.iter().flatten().last().unwrap().0);
 }
 
-fn assert_own_batches_or_recovery(disk: &MemoryFileSystem, durable_index: LogIndex, name: &str) {
+/// Flips a bit or truncates the file, mostly near its end.
+fn damage_file(disk: &MemoryFileSystem, name: &str, random: &mut StdRng) {
+    let file = disk.open_file(name).unwrap();
+    let size_bytes = file.get_size_bytes().unwrap();
+    let max_distance_bytes = 1 << random.random_range(9..15);
+    let offset = size_bytes.saturating_sub(random.random_range(1..max_distance_bytes));
+    match random.random_range(0..3) {
+        0 if size_bytes > 0 => disk.flip_bit(name, 8 * offset).unwrap(),
+        _ => file.truncate(offset).unwrap(),
+    }
+}
+
+/// Returns whether the node recovers.
+fn assert_own_batches_or_recovery(
+    disk: &MemoryFileSystem,
+    durable_index: LogIndex,
+    name: &str,
+) -> bool {
     let state = start_store(disk, false).unwrap().state;
     let sent = HISTORY.iter().flatten().take(durable_index.0 as usize);
     let sent_index = sent.filter(|(_, it)| is_own_batch(it)).map(|(index, _)| *index).max();
     assert!(state.is_recovering() || Some(state.last_index()) >= sent_index, "{name}");
+    state.is_recovering()
 }
 
 #[test]
@@ -80,14 +101,7 @@ fn s1_power_loss_and_damage_to_one_file_remove_no_own_batch_unnoticed() {
             let segment = list_files(disk, ".log").pop().unwrap();
             let other = list_files(disk, "").choose(random).unwrap().clone();
             let name = if random.random_bool(0.6) { segment } else { other };
-            let file = disk.open_file(&name).unwrap();
-            let size_bytes = file.get_size_bytes().unwrap();
-            let max_distance_bytes = 1 << random.random_range(9..15);
-            let offset = size_bytes.saturating_sub(random.random_range(1..max_distance_bytes));
-            match random.random_range(0..3) {
-                0 if size_bytes > 0 => disk.flip_bit(&name, 8 * offset).unwrap(),
-                _ => file.truncate(offset).unwrap(),
-            }
+            damage_file(disk, &name, random);
             assert_own_batches_or_recovery(disk, durable_index, &name);
         });
     }
@@ -199,6 +213,38 @@ fn s1_power_loss_and_a_missing_newest_segment_remove_no_own_batch_unnoticed() {
         run_with_power_losses(seed, |disk, durable_index, _| {
             let name = list_files(disk, ".log").pop().unwrap();
             disk.remove_file(&name).unwrap();
+            assert_own_batches_or_recovery(disk, durable_index, &name);
+        });
+    }
+}
+
+#[test]
+fn s1_power_loss_and_a_missing_copy_or_mark_remove_no_own_batch() {
+    for seed in 0..12 {
+        run_with_power_losses(seed, |disk, durable_index, random| {
+            let names = [list_files(disk, ".tail"), list_files(disk, "sync-mark")].concat();
+            let name = names.choose(random).unwrap();
+            disk.remove_file(name).unwrap();
+            assert!(!assert_own_batches_or_recovery(disk, durable_index, name));
+        });
+    }
+}
+
+#[test]
+fn s1_start_that_is_interrupted_keeps_every_ended_commit_and_its_proof() {
+    for seed in 0..12 {
+        run_with_power_losses(seed, |disk, durable_index, random| {
+            disk.fail_after_operations(random.random_range(0..20));
+            let _ = start_store(disk, false);
+            disk.clear_faults();
+            if random.random() {
+                disk.lose_power(|_| random.random());
+            }
+            let store = start_store(&disk.copy_disk(), false).unwrap();
+            assert!(store.state.last_index() >= durable_index);
+            store.assert_prefix();
+            let name = list_files(disk, ".log").pop().unwrap();
+            damage_file(disk, &name, random);
             assert_own_batches_or_recovery(disk, durable_index, &name);
         });
     }
