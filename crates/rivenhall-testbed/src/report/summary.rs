@@ -10,10 +10,10 @@ use crate::checker::Percentiles;
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
-        let count_milliseconds =
-            |it: &&PhaseReport| ((it.end_seconds - it.start_seconds) * 1e3) as u64;
-        if let Some(longest_phase) = self.phases.iter().max_by_key(count_milliseconds) {
-            write_time_tables(formatter, longest_phase, &self.limit)?;
+        let get_seconds = |phase: &PhaseReport| phase.end_seconds - phase.start_seconds;
+        let longest_seconds = self.phases.iter().map(get_seconds).fold(0.0, f64::max);
+        for phase in self.phases.iter().filter(|it| 2.0 * get_seconds(it) > longest_seconds) {
+            write_time_tables(formatter, phase, &self.limit)?;
         }
         for violation in &self.violations {
             writeln!(formatter, "violation   {violation}")?;
