@@ -11,3 +11,37 @@ Questions that one machine cannot answer, because it carries neither 64 disks no
    whole-batch subscriptions, and still the relays. This separates their gain from that of the new dissemination.
 2. Do tail copies cost latency when each node has its own disk?
 3. Does `reference-publishers.toml` still collapse?
+
+One run each, in the order null, cafb5a1, 5fc7d67, publishers, null, for 57 core-hours. The steady phase was shortened to 50 s. No run
+had a violation. Cells are the p99 in ms at half, 90% and the last of the subscribers.
+
+| 50,000/s | First 70 s | Steady | Receipt p50 | Node cores | Highest steal |
+|---|---|---|---|---|---|
+| Limit, the lower of two null runs | | 290; 321; 501 | | | |
+| 5fc7d67 | 975; 1,214; 3,465 | 580; 705; 1,033 | 460 | 0.69 | 2.1; 1.7 |
+| cafb5a1 | 644; 971; **11,280** | 597; 687; **8,547** | 387 | 0.75 | 2.2; 2.0 |
+| cafb5a1, 5,000 publishers | 1,669; 1,870; 6,382 | 650; 686; 885 | 428 | 0.92 | 1.6; 1.6 |
+| The same at 200/s | | 350; 380; 393 | 329 | 0.28 | 2.1 |
+
+**The shorter rule does not show in the p99 under load.** I had expected 160 ms. Starved machines set it:
+
+| Steady, cafb5a1: p50 / p99 of 525 batches | Half | 90% | Last |
+|---|---|---|---|
+| Stored | 112 / 352 | 177 / 452 | 5,177 / 8,081 |
+| Acked | 124 / 366 | 192 / 464 | 5,329 / 8,276 |
+| Delivered | 251 / 470 | 298 / 524 | 5,313 / 8,218 |
+| Confirmed | 331 / 555 | 363 / 584 | 5,313 / 8,226 |
+
+- **The last subscriber** was on one machine that lost 2.2 of its 4 cores. It delivered 42,700/s in the first pass and 56,900/s later. Its
+  threads waited for a core for 1.7 cores' worth, and computed on 0.9. Which machine is starved, and for how long, differs between runs,
+  so one pair does not show that 5fc7d67 is better there.
+- **The median subscriber** waits for starved senders. In the slowest sampled batch of each of the five slowest senders, the
+  sender's own commit took 378, 23, 266, 183 and 283 ms. A batch leaves only after that commit.
+- **The first pass** costs the median node 0.18 cores of maintenance against 0.02 later, and the slowest one 0.28 cores in the log against 0.15.
+- The kernel and the tunnel take 0.85 cores, which is more than the node.
+- Tail copies were not switched off, so question 2 is open. The median machine waited for its disk on 0.11 cores, as in set 2.
+- **The publishers no longer collapse:** 1,826 failovers against 63,000, and the run drained. But after 5 s at 100,000/s the p99 was
+  14 s at every subscriber while the receipt's p50 stayed below 1 s, and two nodes exceeded 1 GiB.
+
+**The null broadcast flattered the system.** Its first 0.7 s, in TCP's slow start, were over 1% of a run, which gave a limit of 439; 588; 628.
+It now warms up for 2 s. The limit above omits those 2 s of the same records.

@@ -29,6 +29,9 @@ use crate::{
 pub(crate) const LAG_RECORD_EXTENSION: &str = "lag";
 const FRAME_INTERVAL_US: u64 = 20_000;
 const PERIOD_US: u64 = 100_000;
+/// TCP's slow start delays the first second by up to 350 ms. That is over 1% of a run, and would
+/// raise the limit of a steady load.
+const WARM_UP_US: u64 = 2_000_000;
 /// A frame starts with its ID, and two of them fit in one read.
 const FRAME_BYTES: std::ops::RangeInclusive<usize> = 4..=link::READ_BYTES / 2;
 
@@ -42,7 +45,7 @@ pub struct NullBroadcastOptions {
     /// When the load starts, in seconds since the Unix epoch; the same on every machine
     #[arg(long, value_name = "SECONDS")]
     start_time: u32,
-    /// How long the load lasts
+    /// How long the load lasts after a warm-up of 2 s
     #[arg(long, value_name = "SECONDS", default_value_t = 50,
           value_parser = clap::value_parser!(u64).range(1..=3600))]
     duration: u64,
@@ -111,7 +114,8 @@ impl Schedule {
             "--start-time {} has passed; choose a later time",
             options.start_time
         );
-        let frame_count = host_count * (options.duration * 1_000_000 / FRAME_INTERVAL_US) as usize;
+        let duration_us = WARM_UP_US + options.duration * 1_000_000;
+        let frame_count = host_count * (duration_us / FRAME_INTERVAL_US) as usize;
         Ok(Self {
             own_index: options.index,
             host_count,
@@ -178,7 +182,9 @@ pub fn run_null_broadcast(options: &NullBroadcastOptions) -> Result<()> {
         host,
         host_count: schedule.host_count,
         missing_frame_count: receive_times_us.iter().filter(|time| time.is_none()).count(),
-        median_excess_ms: schedule.compute_median_excesses_ms(&receive_times_us),
+        median_excess_ms: schedule
+            .compute_median_excesses_ms(&receive_times_us)
+            .split_off((WARM_UP_US / PERIOD_US) as usize),
     };
     let name = format!("host-{host}-{start_time}.{LAG_RECORD_EXTENSION}");
     let path = options.output_directory.join(name);
