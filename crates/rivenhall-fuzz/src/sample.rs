@@ -138,6 +138,7 @@ fn list_requests() -> impl Iterator<Item = PeerMessage> {
             sequence: Some(7),
             echo: Some(5),
             load: NodeLoad::Congested,
+            write_interval_ms: 20,
             quorum_round_trip_ms: Some(180),
             batches: vec![(NodeId(1), Height(2))],
             acks: vec![(NodeId(2), (Incarnation(0), 9))],

@@ -115,7 +115,7 @@ fn flood_of_a_liar_is_slowed_by_its_peers_acks() {
 #[test]
 fn flood_of_one_firm_is_slowed_to_what_the_slowest_node_carries() {
     let mut run = create_flood_run();
-    run.cpu_limits[0].core_count = 1.5 * RECEIVING_CORES;
+    run.cpu_limits[0].core_count = 1.3 * RECEIVING_CORES;
     let (latencies_ms, _) = measure_seconds(&run);
     assert!(latencies_ms[2] > latencies_ms[1] * 5 / 4, "the flood caused no queue");
     assert!(latencies_ms.iter().all(|&latency_ms| latency_ms < 700 + CONFIRMATION_MS));

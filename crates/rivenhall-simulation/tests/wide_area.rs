@@ -125,7 +125,6 @@ fn node_with_a_tenth_of_the_needed_disk_speed_delays_no_other() {
 }
 
 #[test]
-#[should_panic(expected = "the cold start has not settled")]
 fn distant_sender_of_20_mb_per_second_settles_beside_a_slow_disk() {
     let (mut run, node) =
         (LatencyRun { payload_sizes: vec![200_000], ..create_run(7, 0.0) }, NodeId(5));

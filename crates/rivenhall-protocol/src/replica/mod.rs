@@ -657,6 +657,7 @@ impl Replica {
         self.peers.advance(now, &self.timing, &self.tally, outbox);
         let is_overloaded = self.disseminator.get_load() != Default::default();
         self.pacer.handle_remoteness(self.peers.remoteness.excess_ms, is_overloaded);
+        self.pacer.min_ack_interval = self.disseminator.get_write_interval();
         self.disseminator.advance(create_view!(self, now), outbox);
     }
 

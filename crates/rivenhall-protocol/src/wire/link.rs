@@ -59,6 +59,8 @@ pub struct LinkUpdate {
     /// The last `sequence` that the sender has processed.
     pub echo: Option<u64>,
     pub load: NodeLoad,
+    /// The least time between two writes of forwarded messages that the sender asks for.
+    pub write_interval_ms: u16,
     /// From the sender to its nearest quorum, if it has one.
     pub quorum_round_trip_ms: Option<u16>,
     /// These two announce what the sender has, and does not push.
@@ -73,6 +75,12 @@ pub struct LinkUpdate {
 impl LinkUpdate {
     /// A node drops further announcements of batches, because its ack claims them too.
     pub(crate) const MAX_BATCH_COUNT: usize = 4096;
+
+    /// Whether it has only the fields that every update repeats.
+    pub(crate) fn is_empty(&self) -> bool {
+        let Self { load, write_interval_ms, quorum_round_trip_ms, .. } = *self;
+        *self == Self { load, write_interval_ms, quorum_round_trip_ms, ..Self::default() }
+    }
 
     /// Bounds the work for one update: each list but `batches` is in ascending order.
     pub(crate) fn validate(&self, committee: &Committee) -> Result<(), PeerFault> {

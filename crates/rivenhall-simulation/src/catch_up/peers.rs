@@ -26,6 +26,8 @@ struct Connection {
     sequence_round: u64,
     own_sequence: Option<u64>,
     is_behind: bool,
+    /// The write interval that the node has asked for.
+    write_round_count: u64,
     subscriptions: BTreeSet<Feed>,
     /// Each of these queues has the arrival times.
     requests: VecDeque<(Duration, PeerMessage)>,
@@ -153,7 +155,7 @@ impl<'a> ScriptedPeers<'a> {
             3 * (self.run.get_round_trip(OWN_NODE, peer) + self.run.service_time + STALL_TIMEOUT);
         let has_credit = !connection.is_behind
             && connection.echoed_round >= get_round(self.now.saturating_sub(timeout));
-        let mut frames = Vec::new();
+        let (mut frames, period) = (Vec::new(), connection.write_round_count.max(1));
         for signer in (1..self.run.node_count).map(NodeId) {
             let is_source = self.find_source(signer, peers) == peer;
             let is_pushed =
@@ -169,14 +171,17 @@ impl<'a> ScriptedPeers<'a> {
                     let batch = self.script.create_batch(signer, round);
                     frames.push(encode_batch(&batch.header, &batch.body));
                 }
-                let is_direct = connection.is_behind && signer == peer && round.is_multiple_of(8);
-                if is_direct || is_pushed(Feed { signer, lane: Lane::Acks }) {
+                let is_direct = connection.is_behind && signer == peer;
+                if round.is_multiple_of(period)
+                    && (is_direct || is_pushed(Feed { signer, lane: Lane::Acks }))
+                {
                     frames.push(encode_ack(&self.script.create_ack(signer, round)));
                 }
             }
         }
         let round = get_round(self.now);
         if self.find_source(peer, peers) == peer
+            && round.is_multiple_of(period)
             && std::mem::replace(&mut connection.sequence_round, round) < round
         {
             let acks = connection.rounds.iter().filter(|it| *it.1 > 0);
@@ -205,6 +210,8 @@ impl<'a> ScriptedPeers<'a> {
                     connection.subscriptions.remove(&feed);
                     connection.subscriptions.extend(is_subscribed.then_some(feed));
                 }
+                connection.write_round_count =
+                    get_round(Duration::from_millis(update.write_interval_ms.into()));
                 connection.is_behind = update.load == NodeLoad::Behind;
                 connection.echoed_round = update.echo.unwrap_or(connection.echoed_round);
                 connection.own_sequence = update.sequence.or(connection.own_sequence);

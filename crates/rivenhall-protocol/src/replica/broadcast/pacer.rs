@@ -53,6 +53,8 @@ const MIN_MEASURED_ACK_COUNT: u32 = 6;
 #[derive(Clone, Debug)]
 pub(crate) struct Pacer {
     pub(crate) throttle: Throttle,
+    /// R5: a node that lags is in few quorums, and needs its CPU time for the backlog.
+    pub(crate) min_ack_interval: Duration,
     settings: Settings,
     min_interval: Duration,
     sustained_interval: Duration,
@@ -78,6 +80,7 @@ impl Pacer {
         let sustained_interval = SUSTAINED_INTERVAL_PER_NODE * node_count as u32;
         Self {
             throttle: Throttle::new(&settings, node_count),
+            min_ack_interval: Duration::ZERO,
             settings,
             min_interval,
             is_remote: false,
@@ -102,7 +105,7 @@ impl Pacer {
 
     /// A quorum takes the earliest acks of its last region, so no node gains from acking more often.
     pub(crate) fn ack_interval(&self) -> Duration {
-        self.settings.ack_interval.unwrap_or(self.compute_interval())
+        self.settings.ack_interval.unwrap_or(self.compute_interval()).max(self.min_ack_interval)
     }
 
     /// The ack interval under sustained load, without the stretch. A starved node must not also repair

@@ -18,6 +18,7 @@ use crate::types::counters::Counter;
 use crate::types::header::Header;
 use crate::types::ids::{Height, NodeId};
 use crate::types::output::FetchResponse;
+use crate::wire::link::NodeLoad;
 use crate::wire::{Fetch, FetchKind, PeerMessage};
 
 /// The budget for duplicates grows by this fraction of each new byte, and of a megabyte each second.
@@ -26,7 +27,11 @@ const MAX_DUPLICATE_BYTES: f64 = 8e6;
 
 fn is_overdue(pull: &Pull, scheduler: &Scheduler, view: View) -> bool {
     let progressed_at = scheduler.get_progress_time(pull.peer, pull.get_subject());
-    let timeout = scheduler.extend_timeout(pull.timeout) + view.peers.input_delay();
+    // The response waits for its write and in this node's queue, and the request in the peer's.
+    let queue_delay = view.peers.input_delay() * 3 / 2
+        + view.timing.lagging_ack_interval
+            * u32::from(view.peers[pull.peer].load != NodeLoad::Normal);
+    let timeout = scheduler.extend_timeout(pull.timeout) + queue_delay;
     progressed_at.is_none_or(|time| view.now >= time + timeout)
 }
 
@@ -105,10 +110,15 @@ impl BatchPuller {
         let (subject, Pull { cause, sent_at, .. }) = (pull.get_subject(), *pull);
         if !is_new {
             self.add_duplicate_bytes(size_bytes);
-        } else if cause == Cause::Backlog {
+        } else if cause == Cause::Backlog || view.peers.is_congested() {
             scheduler.record_progress(peer, subject, view.now);
         }
         Some((cause, sent_at))
+    }
+
+    pub(super) fn find_completed_fetch(&self, peer: NodeId, header: &Header) -> Option<Fetch> {
+        let mut pulls = self.chains[header.sender.index()].pulls.iter();
+        Some(pulls.find(|it| (it.peer, it.fetch.last) == (peer, header.height))?.fetch)
     }
 
     /// Returns whether the first batch has arrived, unless no such request is outstanding.

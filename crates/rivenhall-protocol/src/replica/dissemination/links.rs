@@ -55,9 +55,13 @@ struct Link {
     unconfirmed: VecDeque<(u64, Duration)>,
     echoed_at: Duration,
     needs_sequence: bool,
+    needs_load: bool,
     next_sequence_at: Duration,
     /// Whether the peer has asked for an echo, and so has use for the load of this node.
     is_pushing: bool,
+    write_interval: Duration,
+    written_at: Duration,
+    next_own_ack_at: Duration,
     write: Write,
     due_at: Option<Duration>,
 }
@@ -69,6 +73,8 @@ pub(super) struct Links {
     due_peers: BTreeSet<(Duration, NodeId)>,
     last_sequence: u64,
     own_load: NodeLoad,
+    /// What this node asks of its peers, and the least time between its own ticks.
+    pub(super) write_interval: Duration,
     last_tick_at: Duration,
     /// The record whose durability releases this node's next own messages, and their receivers.
     own_index: Option<LogIndex>,
@@ -82,6 +88,7 @@ impl Links {
             due_peers: BTreeSet::new(),
             last_sequence: 0,
             own_load: NodeLoad::Normal,
+            write_interval: Duration::ZERO,
             last_tick_at: Duration::ZERO,
             own_index: None,
             own_receivers: BTreeSet::new(),
@@ -96,6 +103,8 @@ impl Links {
 
     pub(super) fn handle_update(&mut self, peer: NodeId, update: &LinkUpdate, view: View) {
         let link = &mut self.links[peer.index()];
+        link.write_interval = Duration::from_millis(update.write_interval_ms.into())
+            .min(view.timing.lagging_ack_interval);
         while link.unconfirmed.pop_front_if(|it| Some(it.0) <= update.echo).is_some() {
             link.echoed_at = view.now;
         }
@@ -118,6 +127,7 @@ impl Links {
         }
         for peer in view.peers.connected_ids() {
             if self.links[peer.index()].is_pushing || [old_load, load].contains(&NodeLoad::Behind) {
+                self.links[peer.index()].needs_load = true;
                 self.schedule_write(peer, view.now);
             }
         }
@@ -151,19 +161,16 @@ impl Links {
         self.request_credit(peer, view) != Credit::None
     }
 
-    /// The first tick from now on. After a pause, that is at once. A node that is short of CPU has one per round.
+    /// The first tick from now on. After a pause, that is at once.
     pub(super) fn get_tick_time(&self, view: View) -> Duration {
-        let tick =
-            if self.own_load == NodeLoad::Normal { view.timing.tick } else { view.timing.round };
-        view.now.max(self.last_tick_at + tick)
+        view.now.max(
+            self.last_tick_at + view.timing.tick.max(self.write_interval.min(view.timing.round)),
+        )
     }
 
-    /// Each write costs its receiver a read, so a peer that is short of CPU gets one per round.
     pub(super) fn get_write_time(&self, peer: NodeId, view: View) -> Duration {
-        match view.peers[peer].load {
-            NodeLoad::Normal => self.get_tick_time(view),
-            NodeLoad::Congested | NodeLoad::Behind => view.now + view.timing.round,
-        }
+        let link = &self.links[peer.index()];
+        self.get_tick_time(view).max(link.written_at + link.write_interval)
     }
 
     /// The next write to `peer`, which leaves by `deadline`.
@@ -183,7 +190,22 @@ impl Links {
     /// Lets the next writes to `receivers` leave together with an own message that waits for the log.
     pub(super) fn handle_own_message(&mut self, receivers: &[NodeId], view: View) {
         self.own_index.get_or_insert(view.state.last_index());
-        self.own_receivers.extend(receivers);
+        let is_due = |peer: &&NodeId| {
+            let link = &self.links[peer.index()];
+            link.written_at + link.write_interval <= view.now + view.timing.round
+        };
+        self.own_receivers.extend(receivers.iter().filter(is_due));
+    }
+
+    /// Whether `peer` takes an ack of this node now. If it misses the last one, it pulls that.
+    pub(super) fn start_own_ack(&mut self, peer: NodeId, view: View) -> bool {
+        let link = &mut self.links[peer.index()];
+        let is_due = view.now >= link.next_own_ack_at;
+        if is_due {
+            link.next_own_ack_at =
+                view.now + link.write_interval.saturating_sub(view.timing.round / 2);
+        }
+        is_due
     }
 
     pub(super) fn get_timeout(&self) -> Option<Duration> {
@@ -220,10 +242,12 @@ impl Links {
         let link = &mut self.links[peer.index()];
         let Some(due_at) = link.due_at.take() else { return };
         self.due_peers.remove(&(due_at, peer));
+        link.written_at = now;
         let mut write = std::mem::take(&mut link.write);
         let sequence = std::mem::take(&mut link.needs_sequence).then(|| {
             self.last_sequence += 1;
-            link.next_sequence_at = now + timing.stall_timeout / 4;
+            link.next_sequence_at =
+                now + timing.get_echo_delay().max(link.write_interval).max(self.write_interval);
             if link.unconfirmed.len() < MAX_UNCONFIRMED_COUNT {
                 link.unconfirmed.push_back((self.last_sequence, now));
             }
@@ -234,15 +258,17 @@ impl Links {
             sequence,
             echo: write.echo,
             load: self.own_load,
+            write_interval_ms: self.write_interval.as_millis() as u16,
             quorum_round_trip_ms: peers.remoteness.quorum_round_trip_ms,
             batches: write.announced_batches,
             acks: write.announced_acks.into_iter().collect(),
             ack_requests: write.ack_requests.into_iter().collect(),
             subscriptions: write.subscriptions.into_iter().collect(),
         };
+        let is_needed = std::mem::take(&mut link.needs_load) || !update.is_empty();
+        let update = is_needed.then(|| PeerMessage::Link(Box::new(update)));
         let acks = write.acks.into_values().map(PeerMessage::Ack);
-        let messages = write.messages.into_iter().chain(acks);
-        for message in messages.chain([PeerMessage::Link(Box::new(update))]) {
+        for message in write.messages.into_iter().chain(acks).chain(update) {
             outbox.send_immediately(peer, message);
         }
     }

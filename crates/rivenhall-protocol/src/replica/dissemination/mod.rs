@@ -78,6 +78,7 @@ pub(super) struct Disseminator {
     scheduler: Scheduler,
     backlog: Backlog,
     congested_until: Duration,
+    measured_at: Duration,
     /// Whether an offer or a response waits for the next tick.
     has_pull_input: bool,
     /// How many more rounds can find anything. An idle node has none.
@@ -108,6 +109,7 @@ impl Disseminator {
             scheduler: Scheduler::new(node_count),
             backlog: Backlog::default(),
             congested_until: Duration::ZERO,
+            measured_at: Duration::ZERO,
             has_pull_input: false,
             remaining_round_count: 0,
             round_index: 0,
@@ -140,6 +142,10 @@ impl Disseminator {
 
     pub(super) fn get_lag(&self) -> Duration {
         self.backlog.lag
+    }
+
+    pub(super) fn get_write_interval(&self) -> Duration {
+        self.links.write_interval
     }
 
     pub(super) fn get_load(&self) -> NodeLoad {
@@ -181,8 +187,14 @@ impl Disseminator {
             };
             self.handle_item((item, peer, is_new), arrival, view, outbox);
         }
+        // A neighbor answers in order, so its last batch ends the response.
+        if let Some(fetch) = self.batch_puller.find_completed_fetch(peer, header)
+            && view.peers.topology.is_local(peer)
+        {
+            self.handle_fetch_done(peer, fetch, view, outbox);
+        }
         let is_link = self.overlay.list_links().any(|link| link == peer);
-        is_link && !is_old && pull.is_none_or(|it| it.0 == Cause::Announcement)
+        !is_old && (view.peers.topology.is_local(peer) || (is_link && pull.is_none()))
     }
 
     /// Takes a peer's ack after the tally has. `is_new` is whether it is its signer's newest.
@@ -226,7 +238,8 @@ impl Disseminator {
             Arrival::Repair { .. } if overlay.is_announcing(peer) && peer != feed.signer => {}
             Arrival::Repair { .. }
                 if !is_new
-                    || links.get_own_load() != NodeLoad::Normal
+                    || view.now + CONGESTION_HOLD_DURATION
+                        < self.congested_until + view.timing.max_live_lag
                     || !self.batch_puller.has_budget() => {}
             Arrival::Repair { requested_at } if subscriptions.is_starting(feed, requested_at) => {}
             // It answers requests and pushes nothing, so the next repair goes to another peer.
@@ -408,6 +421,15 @@ impl Disseminator {
             false => NodeLoad::Normal,
         };
         self.links.set_own_load(load, view);
+        let delay = view.peers.input_delay() / 3;
+        let interval = match load {
+            NodeLoad::Normal => Duration::ZERO,
+            NodeLoad::Congested => delay.max(self.backlog.lag / 8).max(view.timing.round),
+            NodeLoad::Behind => view.timing.lagging_ack_interval,
+        };
+        let elapsed = view.now - std::mem::replace(&mut self.measured_at, view.now);
+        let decayed = self.links.write_interval.mul_f64(0.25_f64.powf(elapsed.as_secs_f64()));
+        self.links.write_interval = interval.max(decayed).min(view.timing.lagging_ack_interval);
     }
 
     fn run_round(&mut self, view: View, outbox: &mut Outbox) {
@@ -448,7 +470,9 @@ impl Disseminator {
         let (committee, own_node) = (view.state.committee(), view.state.node());
         let get_version =
             |signer| Some((signer, view.tally.get_newest_ack(signer)?.statement.version()));
-        let count = committee.period_factor() as usize;
+        let is_rotating = self.links.get_own_load() == NodeLoad::Normal
+            || self.round_index.is_multiple_of(ROUNDS_PER_ROTATION);
+        let count = committee.period_factor() as usize * usize::from(is_rotating);
         let offsets = self.rotation_offset..self.rotation_offset + count;
         self.rotation_offset = offsets.end % committee.size();
         let rotating =
@@ -456,7 +480,9 @@ impl Disseminator {
         let partners = self.overlay.partners.iter().filter(|_| self.overlay.topology.has_relays());
         for peer in rotating.chain(partners.copied()).filter(|&peer| view.peers[peer].is_connected)
         {
-            let write = self.links.schedule_write(peer, view.now + view.timing.get_echo_delay());
+            let deadline =
+                self.links.get_write_time(peer, view).max(view.now + view.timing.get_echo_delay());
+            let write = self.links.schedule_write(peer, deadline);
             write.announced_acks = committee.node_ids().filter_map(get_version).collect();
         }
     }

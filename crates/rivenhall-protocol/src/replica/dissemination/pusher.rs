@@ -55,7 +55,6 @@ impl Item<'_> {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Pusher {
     subscribers: BTreeSet<(Feed, NodeId)>,
-    next_lagging_ack_at: Duration,
 }
 
 /// The peers that get one item.
@@ -149,7 +148,7 @@ impl Pusher {
 
     /// `outgoing` sends `item`, which this node has just signed.
     pub(super) fn push_own_item(
-        &mut self,
+        &self,
         (item, outgoing): (Item, Outgoing),
         overlay: &Overlay,
         links: &mut Links,
@@ -176,12 +175,10 @@ impl Pusher {
         }
         self.add_subscribers(feed, &mut receivers, links, view);
         // R5: the links of a node that is behind are full of its backlog.
-        if feed.lane == Lane::Acks && view.now >= self.next_lagging_ack_at {
-            self.next_lagging_ack_at = view.now + view.timing.lagging_ack_interval;
+        if feed.lane == Lane::Acks {
             let peers = view.peers.connected_ids();
-            receivers
-                .pushed
-                .extend(peers.filter(|&peer| view.peers[peer].load == NodeLoad::Behind));
+            receivers.pushed.extend(peers.filter(|&it| view.peers[it].load == NodeLoad::Behind));
+            receivers.pushed.retain(|&peer| links.start_own_ack(peer, view));
         }
         receivers.announced.iter().for_each(|&peer| announce_item(item, peer, links, view));
         links.handle_own_message(&receivers.pushed, view);
@@ -210,6 +207,7 @@ impl Pusher {
             && overlay.is_announcing(source);
         let copy_count = if feed.lane == Lane::Acks { ACK_COPY_COUNT } else { BATCH_COPY_COUNT };
         let is_backup_exit = (is_local && overlay.topology.has_relays())
+            && links.get_own_load() == NodeLoad::Normal
             && overlay.list_exits(feed).take(copy_count).skip(1).any(|exit| exit == own_node);
         if is_exit || is_backup_exit {
             receivers.add_entries(overlay, links, view);
@@ -225,10 +223,17 @@ impl Pusher {
                 || !overlay.topology.is_local(source)
                 || links.get_own_load() == NodeLoad::Normal
                 || !overlay.is_full_mesh());
+        let is_local_push = is_unrequested
+            && !is_exit
+            && overlay.topology.is_local(source)
+            && overlay.is_full_mesh();
         let neighbors = overlay.neighbors.iter().copied().filter(|_| is_relaying);
         for peer in neighbors.filter(is_receiver) {
             let is_pushed = is_pushing && can_push_locally(feed, peer, links, view);
-            receivers.add_peer(peer, is_pushed, view);
+            // A congested peer is spared the announcements of what its entry offers it too.
+            if !is_local_push || view.peers[peer].load == NodeLoad::Normal {
+                receivers.add_peer(peer, is_pushed, view);
+            }
         }
         self.add_subscribers(feed, &mut receivers, links, view);
         receivers.announced.iter().for_each(|&peer| announce_item(item, peer, links, view));

@@ -75,7 +75,7 @@ impl Responder {
                 cached.served_peers.push(peer);
                 write.push_batch(&cached.batch);
             }
-            return write.messages.push(PeerMessage::FetchDone(request));
+            return;
         }
         let max_batch_count = view.state.committee().max_pending_batches();
         let response =

@@ -36,8 +36,6 @@ const SERVICE_TIME: Duration = Duration::from_millis(5);
 const SERVICE_BYTES_PER_SECOND: u32 = 25 << 20;
 /// What one connection carries per round trip: Linux's largest send buffer, by default.
 const TCP_WINDOW_BYTES: usize = 4 << 20;
-/// A congested peer serves a backlog only if all others are busy.
-const CONGESTION_DELAY: Duration = Duration::from_millis(300);
 /// Load counts for less than this, so that no busy peer ranks below one with a penalty.
 const MAX_LOAD_DELAY: Duration = Duration::from_millis(700);
 /// Beyond three round trips. A longer queue of responses only adds to the lag.
@@ -201,14 +199,15 @@ impl Scheduler {
                 + u32::from(peers.topology.is_idle_connection(peer))
                 + (source.count_requested_bytes() / TCP_WINDOW_BYTES) as u32
                 + u32::from(source.is_busy());
-            let load = source.estimate_load(size_bytes)
-                + CONGESTION_DELAY
-                    * u32::from(size_bytes > 0 && peers[peer].load != NodeLoad::Normal);
+            let load = source.estimate_load(size_bytes);
+            let is_congested = peers[peer].load != NodeLoad::Normal;
             let delay = peers.get_bounded_round_trip(peer) * round_trip_count
                 + load.mul_f64(MAX_LOAD_DELAY.div_duration_f64(load + MAX_LOAD_DELAY))
+                + MAX_LOAD_DELAY * u32::from(is_congested)
                 + REQUEST_TIMEOUT * u32::from(peers.is_silent(peer))
                 + source.get_delay(now);
             let is_preferred = peers.topology.is_local(peer)
+                && !is_congested
                 && delay < REQUEST_TIMEOUT / 2
                 && (size_bytes == 0 || load < MAX_LOAD_DELAY);
             (!is_preferred, delay)
@@ -319,6 +318,7 @@ impl Scheduler {
         }
         self.outstanding_bytes -= size_bytes;
         let limit_bytes = match view.now - sent_at {
+            _ if view.peers.input_delay() > MAX_QUEUE_DELAY => MIN_BUDGET_BYTES,
             duration if duration < MAX_QUEUE_DELAY + 3 * round_trip => MAX_BUDGET_BYTES,
             duration if duration < get_base_timeout(peer, view) / 2 => BUSY_BUDGET_BYTES,
             _ => MIN_BUDGET_BYTES,

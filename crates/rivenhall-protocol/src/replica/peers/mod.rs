@@ -164,7 +164,10 @@ impl Peers {
         }
         let lateness = now - self.get_timeout().unwrap_or(now);
         self.next_check_at = now + self.stall_timeout / CHECKS_PER_STALL_TIMEOUT;
-        self.input_delay = self.input_delay_meter.measure_delay(now, timing.round);
+        // Connections are read in turn, so one sample often misses a queue.
+        let decayed = self.input_delay.min(MAX_ROUND_TRIP).mul_f64(0.9);
+        let measured = self.input_delay_meter.measure_delay(now, timing.round);
+        self.input_delay = measured.max(decayed * u32::from(decayed >= MAX_JITTER));
         // A node that was paused, or whose disk is backlogged, has not read its connections.
         if lateness > self.stall_timeout || outbox.is_backlogged() {
             self.input_delay = self.input_delay.max(lateness.max(self.stall_timeout));
