@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use rivenhall_protocol::*;
-use rivenhall_simulation::synthetic::{Frame, OWN_NODE, Regions, STEP, Steps, SyntheticLoad};
+use rivenhall_simulation::synthetic::{
+    Frame, OWN_NODE, Regions, STEP, Steps, SyntheticLoad, create_echo,
+};
 use rivenhall_storage::{
     Maintainer, OsFileSystem, StorageError, StoreOptions, format_store, open_store,
 };
@@ -194,7 +196,7 @@ fn read_cpu_seconds() -> f64 {
     nanoseconds.expect("the first field is the CPU time") / 1e9
 }
 
-/// A running replica whose peers have subscribed to the feeds that it relays.
+/// A replica that has passed its start-up check (S2).
 fn create_replica(committee: &Arc<Committee>, interval: Duration) -> Replica {
     let regions = load_regions();
     let settings = Settings {
@@ -266,7 +268,12 @@ fn run_replica(arguments: &Arguments, traffic: &Steps, totals: &mut Totals) -> L
                 _ => continue,
             };
             totals.add_amount("sent frames/s", receivers.len() as f64);
-            let Outgoing::Message(PeerMessage::Ack(ack)) = outgoing else { continue };
+            let Outgoing::Message(message) = outgoing else { continue };
+            if let Some(echo) = create_echo(&message) {
+                let peer = NodeId(receivers.start as u16);
+                totals.time_work("cores: replica", || replica.handle_message(now, peer, echo));
+            }
+            let PeerMessage::Ack(ack) = message else { continue };
             for encoder in &mut encoders[receivers] {
                 let encoded = totals.time_work("cores: encoding", || encoder.encode_ack(&ack));
                 totals.add_bytes("sent MB/s: acks", encoded.size_bytes());

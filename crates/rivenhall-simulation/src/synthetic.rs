@@ -175,6 +175,13 @@ impl SyntheticLoad {
     }
 }
 
+/// R6: the response with which a peer keeps its credit, if `message` asks for one.
+pub fn create_echo(message: &PeerMessage) -> Option<PeerMessage> {
+    let PeerMessage::Link(update) = message else { return None };
+    let echo = Some(update.sequence?);
+    Some(PeerMessage::Link(Box::new(LinkUpdate { echo, ..LinkUpdate::default() })))
+}
+
 fn sign_batch(
     fields: HeaderFields,
     message_count: usize,

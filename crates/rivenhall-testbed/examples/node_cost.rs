@@ -19,7 +19,7 @@ use rivenhall_node::process::NodeProcess;
 use rivenhall_node::provision::{ClusterPlan, PORTS_PER_NODE, generate_cluster, reserve_ports};
 use rivenhall_node::{NodeConfig, load_signing_key};
 use rivenhall_protocol::{Committee, NodeId, PeerMessage, RecoveryMessage};
-use rivenhall_simulation::synthetic::{Frame, OWN_NODE, Regions, STEP, SyntheticLoad};
+use rivenhall_simulation::synthetic::{Frame, OWN_NODE, Regions, STEP, SyntheticLoad, create_echo};
 use rivenhall_testbed::starve_cores;
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
@@ -132,6 +132,7 @@ impl MockPeer {
     }
 
     async fn read_frames(&self, mut reader: impl AsyncRead + Unpin) -> Result<()> {
+        let link_update_tag = PeerMessage::Link(Box::default()).encode().metadata[0];
         loop {
             let (kind, value) = (reader.read_u8().await?, reader.read_u32().await?);
             match kind {
@@ -141,8 +142,9 @@ impl MockPeer {
                     reader.read_exact(&mut body).await?;
                     self.counters.sent_frames.fetch_add(1, Relaxed);
                     self.counters.sent_bytes.fetch_add(value.into(), Relaxed);
-                    // Only the start needs a response, and decoding would verify every batch.
-                    if kind == MESSAGE && self.counters.delivered_messages.load(Relaxed) == 0 {
+                    // Only these need a response, and decoding would verify every batch.
+                    let is_starting = self.counters.delivered_messages.load(Relaxed) == 0;
+                    if kind == MESSAGE && (is_starting || body[0] == link_update_tag) {
                         self.handle_message(PeerMessage::decode(body.into(), &self.committee)?);
                     }
                 }
@@ -152,6 +154,7 @@ impl MockPeer {
     }
 
     fn handle_message(&self, message: PeerMessage) {
+        create_echo(&message).into_iter().for_each(|echo| self.send_message(echo));
         if let PeerMessage::Recovery(RecoveryMessage::Request { nonce }) = message {
             let response = RecoveryMessage::Response { nonce, statements: Arc::default() };
             self.send_message(PeerMessage::Recovery(response));

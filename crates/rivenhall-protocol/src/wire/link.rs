@@ -23,6 +23,12 @@ pub enum Lane {
     Stripe(u8),
 }
 
+impl Lane {
+    pub(crate) fn list_batch_lanes() -> impl Iterator<Item = Self> {
+        (0..STRIPE_COUNT).map(Self::Stripe).chain([Self::SmallBatches])
+    }
+}
+
 /// The messages that take one path. It follows from their content, so they need no routing information.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Feed {

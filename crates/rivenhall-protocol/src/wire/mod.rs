@@ -152,7 +152,11 @@ pub fn encode_shard(shard: &Shard, proof: Option<&RangeProof>) -> Encoded {
 impl PeerMessage {
     /// Whether it may cross regions in a datagram with parity, instead of waiting behind a lost segment.
     pub fn is_datagram_eligible(&self) -> bool {
-        matches!(self, Self::Ack(_) | Self::Batch(_) | Self::Link(_))
+        match self {
+            // A later update repeats or replaces the rest.
+            Self::Link(it) => it.subscriptions.is_empty() && it.sequence.or(it.echo).is_some(),
+            _ => matches!(self, Self::Ack(_) | Self::Batch(_)),
+        }
     }
 
     pub fn encode(&self) -> Encoded {

@@ -217,7 +217,7 @@ impl Disseminator {
     ) {
         let Self { overlay, links, pusher, subscriptions, .. } = self;
         let feed = item.get_feed();
-        let is_first_exit = overlay.list_exits(feed).next() == Some(view.state.node());
+        let is_first_exit = overlay.get_first_exit(feed) == view.state.node();
         let is_unrequested = matches!(arrival, Arrival::Push)
             && (is_first_exit || subscriptions.get_peer(feed) != Some(peer));
         match arrival {
@@ -238,7 +238,7 @@ impl Disseminator {
             }
             Arrival::Repair { .. } => {
                 outbox.counters.increment(Counter::FeedSubscribed);
-                subscriptions.subscribe_feed(peer, feed, links, view);
+                subscriptions.handle_repair(peer, feed, overlay, links, view);
             }
         }
         if is_new {

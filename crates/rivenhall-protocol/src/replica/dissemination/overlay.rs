@@ -85,11 +85,25 @@ impl Overlay {
         offsets.map(move |offset| region[(rank + offset) % region.len()])
     }
 
+    pub(super) fn get_first_exit(&self, feed: Feed) -> NodeId {
+        self.list_exits(feed).next().unwrap_or(feed.signer)
+    }
+
+    /// The feeds of batches that have the same first exit as `feed`.
+    pub(super) fn list_feeds_of_path(&self, feed: Feed) -> impl Iterator<Item = Feed> {
+        let exit = self.get_first_exit(feed);
+        // The graph is symmetric, so these are the nodes that have it as an exit.
+        let signers = self.list_exits(Feed { signer: exit, lane: Lane::SmallBatches });
+        let feeds = signers
+            .flat_map(|signer| Lane::list_batch_lanes().map(move |lane| Feed { signer, lane }));
+        feeds.filter(move |&it| self.get_first_exit(it) == exit)
+    }
+
     /// Whether this node is the partner of the first exit of `feed`.
     pub(super) fn is_entry(&self, feed: Feed) -> bool {
         let (region_index, rank) = self.topology.get_location(self.topology.own_node);
         let region_size = self.topology.regions()[region_index].len();
-        let exit = self.list_exits(feed).next().unwrap_or(feed.signer);
+        let exit = self.get_first_exit(feed);
         !self.topology.is_local(exit) && self.topology.get_location(exit).1 % region_size == rank
     }
 

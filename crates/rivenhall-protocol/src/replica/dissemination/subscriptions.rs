@@ -4,64 +4,109 @@
 //! at most one subscription, and a congested node has none, so they cannot feed an overload.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use super::links::Links;
+use super::overlay::Overlay;
 use super::pusher::Item;
 use crate::replica::view::View;
 use crate::types::ids::NodeId;
-use crate::wire::link::Feed;
+use crate::wire::link::{Feed, Lane};
 
 /// This many consecutive items that arrive twice end a subscription.
 const MAX_DUPLICATE_COUNT: usize = 3;
+/// A path whose failures are less than this apart has a fault that lasts.
+const FAULT_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug)]
 struct Subscription {
     peer: NodeId,
     /// Until its pushes can have started, repairs continue.
     established_at: Duration,
+    /// Duplicates do not end it before this time.
+    held_until: Duration,
     /// The number and time of each item of the last repair delay that has arrived once.
     single_items: VecDeque<(u64, Duration)>,
     duplicate_count: usize,
 }
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Subscriptions(BTreeMap<Feed, Subscription>);
+pub(super) struct Subscriptions {
+    feeds: BTreeMap<Feed, Subscription>,
+    /// By first exit and by whether they carry acks, from the first to the last failure of a fault.
+    faults: BTreeMap<(NodeId, bool), Range<Duration>>,
+}
 
 impl Subscriptions {
     pub(super) fn get_peer(&self, feed: Feed) -> Option<NodeId> {
-        self.0.get(&feed).map(|subscription| subscription.peer)
+        self.feeds.get(&feed).map(|subscription| subscription.peer)
     }
 
     pub(super) fn remove_peer(&mut self, peer: NodeId) {
-        self.0.retain(|_, subscription| subscription.peer != peer);
+        self.feeds.retain(|_, subscription| subscription.peer != peer);
     }
 
     /// Whether the subscription of `feed` was too new to push what was requested at `requested_at`.
     pub(super) fn is_starting(&self, feed: Feed, requested_at: Duration) -> bool {
-        self.0.get(&feed).is_some_and(|it| requested_at < it.established_at)
+        self.feeds.get(&feed).is_some_and(|it| requested_at < it.established_at)
     }
 
-    /// Replaces the subscription of `feed`.
-    pub(super) fn subscribe_feed(
+    /// Takes the repair of `feed` by `peer`, and replaces its subscription.
+    pub(super) fn handle_repair(
         &mut self,
         peer: NodeId,
         feed: Feed,
+        overlay: &Overlay,
+        links: &mut Links,
+        view: View,
+    ) {
+        let path = (overlay.get_first_exit(feed), feed.lane == Lane::Acks);
+        let previous = self.faults.remove(&path).filter(|it| view.now < it.end + FAULT_TIMEOUT);
+        let started_at = previous.as_ref().map_or(view.now, |fault| fault.start);
+        self.faults.insert(path, started_at..view.now);
+        // A liar that forwards only while it is bypassed causes ever fewer repairs.
+        let held_until = view.now + (4 * (view.now - started_at)).min(FAULT_TIMEOUT * 3 / 4);
+        self.subscribe_feed(peer, feed, held_until, links, view);
+        if previous.is_none() || feed.lane == Lane::Acks {
+            return;
+        }
+        // Otherwise each rarely used stripe would cost a timeout, long after the fault has started.
+        for other in overlay.list_feeds_of_path(feed) {
+            // Inside its region, only a signer has what its exit drops.
+            let is_local = overlay.topology.is_local(other.signer);
+            let peer = if is_local { other.signer } else { peer };
+            if !self.feeds.contains_key(&other)
+                && peer != view.state.node()
+                && view.peers[peer].is_connected
+            {
+                self.subscribe_feed(peer, other, held_until, links, view);
+            }
+        }
+    }
+
+    fn subscribe_feed(
+        &mut self,
+        peer: NodeId,
+        feed: Feed,
+        held_until: Duration,
         links: &mut Links,
         view: View,
     ) {
         self.cancel_subscription(feed, links, view);
         let delay = view.peers.get_bounded_round_trip(peer) + view.timing.stall_timeout;
         let (established_at, single_items) = (view.now + delay, VecDeque::new());
-        self.0
-            .insert(feed, Subscription { peer, established_at, single_items, duplicate_count: 0 });
+        self.feeds.insert(
+            feed,
+            Subscription { peer, established_at, held_until, single_items, duplicate_count: 0 },
+        );
         links.schedule_tick(peer, view).subscriptions.insert(feed, true);
     }
 
     /// Takes every item that this node has not pulled after a claim.
     pub(super) fn handle_item(&mut self, item: Item, is_new: bool, links: &mut Links, view: View) {
         let (feed, number) = (item.get_feed(), item.get_number());
-        let Some(subscription) = self.0.get_mut(&feed) else { return };
+        let Some(subscription) = self.feeds.get_mut(&feed) else { return };
         let items = &mut subscription.single_items;
         // A second copy that is later than a repair would be is no substitute.
         while items.pop_front_if(|it| view.now > it.1 + view.timing.repair_delay).is_some() {
@@ -73,19 +118,21 @@ impl Subscriptions {
             items.drain(..=index);
             subscription.duplicate_count += 1;
         }
-        if subscription.duplicate_count == MAX_DUPLICATE_COUNT {
+        if subscription.duplicate_count >= MAX_DUPLICATE_COUNT
+            && view.now >= subscription.held_until
+        {
             self.cancel_subscription(feed, links, view);
         }
     }
 
     pub(super) fn cancel_all(&mut self, links: &mut Links, view: View) {
-        while let Some((&feed, _)) = self.0.first_key_value() {
+        while let Some((&feed, _)) = self.feeds.first_key_value() {
             self.cancel_subscription(feed, links, view);
         }
     }
 
     fn cancel_subscription(&mut self, feed: Feed, links: &mut Links, view: View) {
-        if let Some(Subscription { peer, .. }) = self.0.remove(&feed) {
+        if let Some(Subscription { peer, .. }) = self.feeds.remove(&feed) {
             links.schedule_tick(peer, view).subscriptions.insert(feed, false);
         }
     }
