@@ -11,7 +11,7 @@ const REGIONS: [usize; 13] = [0, 0, 0, 0, 0, 1, 1, 1, 1, 1, 1, 2, 2];
 const ECLIPSING_LIARS: [u16; 4] = [1, 6, 8, 11];
 const SCATTERED_LIARS: [u16; 4] = [0, 3, 7, 11];
 const ROUND_TRIP_MS: u64 = 160;
-const DURATION_SECONDS: u64 = 5;
+const DURATION_SECONDS: u64 = 12;
 
 /// The p99 of each second in milliseconds. The lies start after the first.
 fn measure_seconds(liars: [u16; 4], behaviors: &[Behavior]) -> Vec<u64> {

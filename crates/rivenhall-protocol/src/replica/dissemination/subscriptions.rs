@@ -63,12 +63,12 @@ impl Subscriptions {
     ) {
         let path = (overlay.get_first_exit(feed), feed.lane == Lane::Acks);
         let previous = self.faults.remove(&path).filter(|it| view.now < it.end + FAULT_TIMEOUT);
-        let started_at = previous.as_ref().map_or(view.now, |fault| fault.start);
+        let started_at = previous.map_or(view.now, |fault| fault.start);
         self.faults.insert(path, started_at..view.now);
         // A liar that forwards only while it is bypassed causes ever fewer repairs.
         let held_until = view.now + (4 * (view.now - started_at)).min(FAULT_TIMEOUT * 3 / 4);
         self.subscribe_feed(peer, feed, held_until, links, view);
-        if previous.is_none() || feed.lane == Lane::Acks {
+        if feed.lane == Lane::Acks {
             return;
         }
         // Otherwise each rarely used stripe would cost a timeout, long after the fault has started.
