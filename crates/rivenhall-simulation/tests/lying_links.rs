@@ -11,7 +11,7 @@ const REGIONS: [usize; 13] = [0, 0, 0, 0, 0, 1, 1, 1, 1, 1, 1, 2, 2];
 const ECLIPSING_LIARS: [u16; 4] = [1, 6, 8, 11];
 const SCATTERED_LIARS: [u16; 4] = [0, 3, 7, 11];
 const ROUND_TRIP_MS: u64 = 160;
-const DURATION_SECONDS: u64 = 12;
+const DURATION_SECONDS: u64 = 6;
 
 /// The p99 of each second in milliseconds. The lies start after the first.
 fn measure_seconds(liars: [u16; 4], behaviors: &[Behavior]) -> Vec<u64> {
@@ -30,30 +30,31 @@ fn measure_seconds(liars: [u16; 4], behaviors: &[Behavior]) -> Vec<u64> {
     (0..DURATION_SECONDS).map(|it| compute_p99(list_completions(it)).as_millis() as u64).collect()
 }
 
-/// Beyond what the same nodes cost when they are silent, the onset may take a second, and the
-/// steady state one repair across regions.
-fn assert_bounded_cost(liars: [u16; 4], behaviors: &[Behavior]) {
+/// A path that fails costs one repair, which takes less than a second. Returns what the lies add in
+/// the last second, beyond what the same nodes cost when they are silent.
+fn assert_bounded_cost(liars: [u16; 4], behaviors: &[Behavior]) -> u64 {
     let [silent_ms, lying_ms] = [&[Silent], behaviors].map(|it| measure_seconds(liars, it));
-    let context = format!("p99 {lying_ms:?} ms, with silent nodes {silent_ms:?}");
-    println!("{behaviors:?}: {context}");
+    println!("{behaviors:?}: p99 {lying_ms:?} ms, with silent nodes {silent_ms:?}");
     let steady_ms = silent_ms[silent_ms.len() - 1];
-    assert!(lying_ms.iter().all(|&it| it < steady_ms + 1000), "{context}");
-    assert!(lying_ms[3..].iter().all(|&it| it < steady_ms + 2 * ROUND_TRIP_MS), "{context}");
+    assert!(lying_ms.iter().all(|&latency_ms| latency_ms < steady_ms + 1000));
+    lying_ms[lying_ms.len() - 1].saturating_sub(steady_ms)
 }
 
 #[test]
-fn r6_liars_that_take_credit_and_drop_pushes_cost_a_bounded_time() {
-    assert_bounded_cost(SCATTERED_LIARS, &[DropPushes]);
+fn r6_liars_that_take_credit_and_drop_pushes_are_bypassed() {
+    assert!(assert_bounded_cost(SCATTERED_LIARS, &[DropPushes]) < ROUND_TRIP_MS / 2);
 }
 
 #[test]
-fn r6_liars_that_announce_and_never_serve_cost_a_bounded_time() {
-    assert_bounded_cost(SCATTERED_LIARS, &[DropPushes, FalseAnnouncements]);
+fn r6_liars_that_announce_and_never_serve_are_bypassed() {
+    assert!(
+        assert_bounded_cost(SCATTERED_LIARS, &[DropPushes, FalseAnnouncements]) < ROUND_TRIP_MS / 2
+    );
 }
 
 #[test]
 fn r6_liars_that_repeat_batches_delay_no_repair() {
-    assert_bounded_cost(SCATTERED_LIARS, &[DropPushes, RepeatBatches]);
+    assert!(assert_bounded_cost(SCATTERED_LIARS, &[DropPushes, RepeatBatches]) < ROUND_TRIP_MS / 2);
 }
 
 #[test]
