@@ -76,7 +76,11 @@ fn assert_backlog_drains(fault: Fault, seed: u64) {
             format!("{slow_nodes} --slow-cores {:.3}", baseline.core_counts[0] / 4.0)
         }
         Fault::Pause => format!("{slow_nodes} --slow-cores 0"),
-        Fault::Overload => format!("--burst-factor {:.1}", random.random_range(3.0..4.0)),
+        // The CPU time for payloads alone is at least 6 µs per kilobyte.
+        Fault::Overload => {
+            let capacity = min_cores / (1.0 - spread) / (12e-6 * f64::from(rate));
+            format!("--burst-factor {:.1}", capacity * random.random_range(1.0..1.3))
+        }
     };
     let load_seconds = 1 + 5 * FAULT_SECONDS;
     let arguments = format!(

@@ -308,6 +308,8 @@ fn g2_correction_quorum_needs_no_path_beside_f_liars_and_all_tolerated_disk_loss
             behaviours.extend(vec![lie; committee.max_faulty()]);
             behaviours.resize(right_count + committee.max_faulty(), Behaviour::Shard);
             behaviours.resize(committee.size() - 1, Behaviour::Deleted);
+            // The peer that has answered the first fetch with nothing is asked last.
+            behaviours.rotate_right(1);
             let rebuild_count = download_protected_range(&behaviours, |_| Protection::Correction);
             assert!(matches!(rebuild_count, Some(..=4)), "{behaviours:?}: {rebuild_count:?}");
         }

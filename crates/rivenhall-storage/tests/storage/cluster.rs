@@ -100,7 +100,7 @@ pub(crate) struct Cluster {
     pub(crate) blocked_link: Option<(NodeId, NodeId)>,
     /// Changes each snapshot offer in transit, given its sender.
     pub(crate) falsify_offer: fn(NodeId, &mut SnapshotOffer),
-    /// G1: every release that a node forwards for another member is dropped.
+    /// G1: every release that a node forwards for another member is dropped, also in that member's ack.
     pub(crate) is_dropping_forwarded_releases: bool,
     /// G6: this node ignores notices, as a liar would.
     pub(crate) flooding_node: Option<NodeId>,
@@ -345,10 +345,12 @@ impl Cluster {
                 {
                     (self.falsify_offer)(sender, offer);
                 }
-                if self.is_dropping_forwarded_releases
-                    && let PeerMessage::Snapshot(message) = &message
-                    && matches!(**message, SnapshotMessage::Release(_))
-                {
+                let is_forwarded_release = match &message {
+                    PeerMessage::Snapshot(it) => matches!(**it, SnapshotMessage::Release(_)),
+                    PeerMessage::Ack(ack) => Some(ack.signer()) == self.isolated,
+                    _ => false,
+                };
+                if self.is_dropping_forwarded_releases && is_forwarded_release {
                     continue;
                 }
                 // A relay would bypass the blocked link.

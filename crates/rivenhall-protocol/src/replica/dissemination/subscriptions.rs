@@ -74,7 +74,7 @@ impl Subscriptions {
         // Otherwise each rarely used stripe would cost a timeout, long after the fault has started.
         for other in overlay.list_feeds_of_path(feed) {
             // Inside its region, only a signer has what its exit drops.
-            let is_local = overlay.topology.is_local(other.signer);
+            let is_local = peer == feed.signer && overlay.topology.is_local(peer);
             let peer = if is_local { other.signer } else { peer };
             if !self.feeds.contains_key(&other)
                 && peer != view.state.node()
