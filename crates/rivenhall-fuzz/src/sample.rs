@@ -153,11 +153,6 @@ fn list_requests() -> impl Iterator<Item = PeerMessage> {
         }),
         PeerMessage::NumberCheck(NumberCheck::Response { round, numbers: vec![(SessionId(1), 7)] }),
         PeerMessage::DiskCapacity(1 << 30),
-        PeerMessage::ReportRequest {
-            chain: NodeId(1),
-            height: Height(2),
-            signers: vec![NodeId(0), NodeId(2)],
-        },
         PeerMessage::Snapshot(Arc::new(SnapshotMessage::Poll)),
         request_chunk(SnapshotPart::Headers),
         request_chunk(SnapshotPart::Producers { offset: 0 }),

@@ -27,7 +27,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::broadcast::acker::Acker;
-use self::broadcast::confirmation::{self, ReportFetcher};
+use self::broadcast::confirmation;
 use self::broadcast::delivery::Pipeline;
 use self::broadcast::intake::{self, Intake};
 use self::broadcast::pacer::Pacer;
@@ -103,7 +103,6 @@ pub struct Replica {
     acker: Acker,
     disseminator: Disseminator,
     timing: TimingConfig,
-    report_fetcher: ReportFetcher,
     recovery: Recovery,
     takeovers: Takeovers,
     expiry_clock: ExpiryClock,
@@ -137,7 +136,6 @@ impl Replica {
             timing: TimingConfig::new(pacer.sustained_interval(), committee),
             pacer,
             acker: Acker::default(),
-            report_fetcher: ReportFetcher::default(),
             disseminator: Disseminator::new(topology),
             recovery: Recovery::new(nonce),
             takeovers: Takeovers::new(nonce, &state),
@@ -264,9 +262,6 @@ impl Replica {
                 self.batcher.handle_check(now, peer, check, state, outbox)
             }
             PeerMessage::Probe(_) | PeerMessage::DiskCapacity(_) | PeerMessage::Link(_) => {}
-            PeerMessage::ReportRequest { chain, height, signers } => {
-                confirmation::send_report(peer, (chain, height), &signers, &self.tally, outbox);
-            }
             PeerMessage::Certificate(certificate) => {
                 intake::store_certificate(certificate, state, outbox);
             }
@@ -563,7 +558,7 @@ impl Replica {
         }
         self.batcher.flush_outputs(now, &self.tally, &self.state, &mut self.outbox);
         self.confirm_deliveries();
-        self.report_fetcher.advance(create_view!(self, now), &mut self.outbox);
+        self.outbox.confirmations.update_stall(now);
         self.snapshots.advance(&self.retention.report, create_view!(self, now), &mut self.outbox);
         self.snapshots.submit_queries(now, &mut self.recovery, &mut self.state, &mut self.outbox);
         self.advance_dissemination(now);
@@ -583,7 +578,6 @@ impl Replica {
             self.timeout,
             self.disseminator.get_timeout(),
             acker,
-            self.report_fetcher.get_timeout(),
             self.pacer.throttle.get_timeout(),
             self.postponement.get_timeout(now),
             self.batcher.get_timeout(),

@@ -26,7 +26,6 @@ define_counters! {
     AckLacksDependency => "B3: no ack, dependency not delivered",
     LinkRejected => "B3: batch does not continue its parent",
     DeliveryLacksDependency => "B5: no delivery, dependency not delivered",
-    ReportRequested => "B9: late report requested",
     ChainThrottled => "C2: tick finds a chain throttled",
     AckFindsReuse => "D2: no ack, number possibly reused",
     AckLacksRequirement => "D5: no ack, requirement not delivered",

@@ -56,13 +56,6 @@ pub enum PeerMessage {
     Recovery(RecoveryMessage),
     RangeRequest(RangeRequest),
     RangeResponse(RangeResponse),
-    /// B9: asks for the newest ack of each of the `signers`, if that reports the delivery of this batch.
-    ReportRequest {
-        chain: NodeId,
-        height: Height,
-        /// In ascending order.
-        signers: Vec<NodeId>,
-    },
     /// G6: whether the receiver's firm exceeds its share of the sender's disk.
     ShareExceeded(bool),
     /// D4: the sender's disk capacity in bytes, which limits the producers that it acks.
@@ -114,7 +107,6 @@ enum Frame<'a> {
     NumberCheck(NumberCheck),
     ShareExceeded(bool),
     Probe(Probe),
-    ReportRequest(NodeId, Height, Vec<NodeId>),
     DiskCapacity(u64),
 }
 
@@ -168,9 +160,6 @@ impl PeerMessage {
             Self::Snapshot(message) => Frame::Snapshot(Cow::Borrowed(message)).encode(),
             Self::Fetch(fetch) => Frame::Fetch(*fetch).encode(),
             Self::FetchDone(fetch) => Frame::FetchDone(*fetch).encode(),
-            Self::ReportRequest { chain, height, signers } => {
-                Frame::ReportRequest(*chain, *height, signers.clone()).encode()
-            }
             Self::ShareExceeded(is_exceeded) => Frame::ShareExceeded(*is_exceeded).encode(),
             Self::DiskCapacity(size_bytes) => Frame::DiskCapacity(*size_bytes).encode(),
             Self::Recovery(message) => Frame::Recovery(message.clone()).encode(),
@@ -263,12 +252,6 @@ impl PeerMessage {
             Frame::DiskCapacity(size_bytes) => Self::DiskCapacity(size_bytes),
             Frame::Probe(probe) => Self::Probe(probe.validate(committee)?),
             Frame::RangeRequest(request) => Self::RangeRequest(request),
-            Frame::ReportRequest(chain, height, signers) => {
-                signers.iter().chain([&chain]).try_for_each(|&it| committee.check_member(it))?;
-                let is_ascending = signers.is_sorted_by(|left, right| left < right);
-                ensure(is_ascending, postcard::Error::DeserializeBadEncoding)?;
-                Self::ReportRequest { chain, height, signers }
-            }
             Frame::RangeAbsent(id) => Self::RangeResponse(RangeResponse::Absent(id)),
             Frame::Range(proof) => {
                 let range = proof

@@ -106,6 +106,7 @@ fn encodings_are_pinned() {
         (
             "link_update",
             PeerMessage::Link(Box::new(LinkUpdate {
+                write_interval_ms: 20,
                 sequence: Some(7),
                 echo: Some(5),
                 load: NodeLoad::Congested,

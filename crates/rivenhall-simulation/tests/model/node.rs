@@ -11,8 +11,7 @@ use crate::liar::{CHAIN, COMMITTEE, SIBLING, create_key, sign_acks};
 /// Ends a search that does not converge, before it exhausts the memory.
 const MAX_NODE_STATES: usize = 100_000;
 /// They affect only outputs that the model drops.
-const IGNORED_COMPONENTS: [&str; 4] =
-    ["Peers", "Disseminator", "ReportFetcher", "FreshnessTracker"];
+const IGNORED_COMPONENTS: [&str; 3] = ["Peers", "Disseminator", "FreshnessTracker"];
 const REPLY_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]

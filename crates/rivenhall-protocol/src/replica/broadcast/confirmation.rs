@@ -8,17 +8,11 @@ use super::confirmation_queue::ConfirmationQueue;
 use super::own_report::OwnReport;
 use super::tally::Tally;
 use crate::replica::outbox::Outbox;
-use crate::replica::view::View;
 use crate::state::DurableState;
 use crate::state::record::{Delivery, Record};
-use crate::types::counters::Counter;
-use crate::types::ids::{Height, LogIndex, MessageId, NodeId};
-use crate::types::output::{Comparison, Outgoing, Output, Receipt, SessionEvent, SessionId};
-use crate::wire::PeerMessage;
+use crate::types::ids::{LogIndex, MessageId, NodeId};
+use crate::types::output::{Comparison, Output, Receipt, SessionEvent, SessionId};
 
-const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(4);
-/// Per attempt. Each of these peers may send every missing ack.
-const MAX_INTERMEDIARY_COUNT: usize = 8;
 /// Once a delivery has lacked its reports this long, the store compares what is confirmed.
 const COMPARISON_TIMEOUT: Duration = Duration::from_millis(1500);
 
@@ -32,6 +26,8 @@ pub(crate) struct Confirmations {
     receipts: BTreeMap<MessageId, (SessionId, Vec<Receipt>)>,
     /// At most one per session. From the end of its step on, each has the messages that it waits for.
     comparisons: Vec<(SessionId, Comparison, Option<Vec<MessageId>>)>,
+    /// The oldest delivery that lacks its reports, and since when it has been that.
+    wait: Option<(LogIndex, Duration)>,
     /// Whether [`COMPARISON_TIMEOUT`] has passed.
     is_stalled: bool,
 }
@@ -43,6 +39,7 @@ impl Confirmations {
             unsynced: VecDeque::new(),
             receipts: BTreeMap::new(),
             comparisons: Vec::new(),
+            wait: None,
             is_stalled: false,
         }
     }
@@ -54,6 +51,13 @@ impl Confirmations {
 
     pub(crate) fn handle_durable(&mut self, index: LogIndex) {
         while self.unsynced.pop_front_if(|(record_index, _)| *record_index <= index).is_some() {}
+    }
+
+    pub(crate) fn update_stall(&mut self, now: Duration) {
+        let oldest_index = self.queue.get_oldest().map(|it| it.index);
+        let wait = self.wait.filter(|wait| Some(wait.0) == oldest_index);
+        self.wait = wait.or(oldest_index.map(|index| (index, now)));
+        self.is_stalled = self.wait.is_some_and(|wait| now >= wait.1 + COMPARISON_TIMEOUT);
     }
 
     /// The index of the first delivery that clients cannot read yet, if there is one.
@@ -132,106 +136,5 @@ pub(in crate::replica) fn confirm_deliveries(
     }
     for output in outbox.confirmations.take_events(state) {
         outbox.push_confirmed(output);
-    }
-}
-
-/// Answers a [`PeerMessage::ReportRequest`] with the newest acks of `signers` that report that batch.
-pub(in crate::replica) fn send_report(
-    peer: NodeId,
-    (chain, height): (NodeId, Height),
-    signers: &[NodeId],
-    tally: &Tally,
-    outbox: &mut Outbox,
-) {
-    let acks = signers.iter().filter_map(|&signer| tally.get_newest_ack(signer));
-    for ack in acks.filter(|ack| ack.progress.delivered[chain] >= height) {
-        outbox.push_output(Output::Send(peer, Outgoing::Message(PeerMessage::Ack(ack.clone()))));
-    }
-}
-
-/// Asks peers directly for reports that are late. A relay may have withheld them, and an idle peer
-/// sends no later ack that would show this.
-///
-/// A signer may be reachable only through other nodes. So its ack, which only it can sign, is then
-/// requested from intermediaries: peers that have delivered the batch, and need the same reports.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct ReportFetcher {
-    wait: Option<ReportWait>,
-    /// Those of the last attempt. The next wait starts with the first of them.
-    intermediaries: Vec<NodeId>,
-}
-
-#[derive(Clone, Copy, Debug)]
-struct ReportWait {
-    batch: (NodeId, Height),
-    started_at: Duration,
-    request_at: Duration,
-    /// It doubles with each attempt that asks intermediaries.
-    intermediary_count: usize,
-}
-
-impl ReportFetcher {
-    pub(crate) fn get_timeout(&self) -> Option<Duration> {
-        self.wait.map(|wait| wait.request_at)
-    }
-
-    pub(in crate::replica) fn advance(
-        &mut self,
-        View { now, peers, tally, state, .. }: View,
-        outbox: &mut Outbox,
-    ) {
-        let blocking = outbox.confirmations.queue.get_oldest();
-        let batch = blocking.map(|it| (it.last_id.sender, it.height));
-        self.wait.take_if(|wait| Some(wait.batch) != batch);
-        outbox.confirmations.is_stalled =
-            self.wait.is_some_and(|wait| now >= wait.started_at + COMPARISON_TIMEOUT);
-        let Some(batch @ (chain, height)) = batch else { return };
-        let timeout = peers.get_failure_timeout() + peers.input_delay();
-        let request_at = now + timeout;
-        let wait = self.wait.get_or_insert(ReportWait {
-            batch,
-            started_at: now,
-            request_at,
-            intermediary_count: 0,
-        });
-        if now < wait.request_at {
-            return;
-        }
-        let elapsed = now - wait.started_at;
-        wait.request_at = now + elapsed.min(MAX_REQUEST_INTERVAL);
-        let lacks_report = |signer: NodeId| {
-            tally.get_newest_ack(signer).is_none_or(|ack| {
-                ack.progress.delivered[chain] < height || !state.is_current(&ack.statement)
-            })
-        };
-        let mut request_reports = |peer, signers| {
-            outbox.counters.increment(Counter::ReportRequested);
-            outbox.send_immediately(peer, PeerMessage::ReportRequest { chain, height, signers });
-        };
-        for peer in peers.connected_ids() {
-            if elapsed >= timeout + peers.get_bounded_round_trip(peer) / 2 && lacks_report(peer) {
-                request_reports(peer, vec![peer]);
-            }
-        }
-        let signers = Vec::from_iter(state.committee().node_ids().filter(|&signer| {
-            signer != state.node()
-                && elapsed >= timeout + peers.get_bounded_round_trip(signer) * 3 / 2
-                && lacks_report(signer)
-        }));
-        if signers.is_empty() {
-            return;
-        }
-        let claims = tally.get_claims(chain).delivered;
-        let mut holders =
-            Vec::from_iter(peers.connected_ids().filter(|peer| claims[peer.index()] >= height));
-        let first_index = holders.partition_point(|peer| match wait.intermediary_count {
-            0 => peer < self.intermediaries.first().unwrap_or(&state.node()),
-            _ => Some(peer) <= self.intermediaries.last(),
-        });
-        wait.intermediary_count = (2 * wait.intermediary_count).clamp(1, MAX_INTERMEDIARY_COUNT);
-        holders.rotate_left(first_index);
-        holders.truncate(wait.intermediary_count);
-        holders.iter().for_each(|&peer| request_reports(peer, signers.clone()));
-        self.intermediaries = holders;
     }
 }

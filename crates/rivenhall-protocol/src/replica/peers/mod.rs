@@ -81,7 +81,7 @@ impl Peers {
     }
 
     /// A peer's ack that is this late, beyond the round trip, is taken as lost.
-    pub(super) fn get_failure_timeout(&self) -> Duration {
+    fn get_failure_timeout(&self) -> Duration {
         2 * self.stall_timeout
     }
 
