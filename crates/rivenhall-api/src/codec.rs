@@ -43,6 +43,10 @@ impl BoundedMessage for proto::GetStatusResponse {}
 impl BoundedMessage for proto::ListConsumersRequest {}
 impl BoundedMessage for proto::ListConsumersResponse {}
 impl BoundedMessage for proto::PublishResponse {}
+impl BoundedMessage for proto::SessionResponse {}
+impl BoundedMessage for EncodedSessionRequest {}
+/// A node decodes it as [`EncodedSessionRequest`], and then checks the inner request.
+impl BoundedMessage for proto::SessionRequest {}
 impl BoundedMessage for proto::SetAbandonedRequest {}
 impl BoundedMessage for proto::SetAbandonedResponse {}
 impl BoundedMessage for proto::SettleResponse {}
@@ -77,6 +81,17 @@ impl BoundedMessage for proto::PublishRequest {
         let entry_count = messages.len() + merged_messages.requires.len() + after.len();
         check_limit(entry_count, MAX_PUBLISH_ENTRIES, "entries in messages, requires and after")
     }
+}
+
+/// A `SessionRequest` whose request is not decoded yet, so that a refusal costs little.
+#[derive(Message)]
+pub struct EncodedSessionRequest {
+    #[prost(uint64, tag = 1)]
+    pub session: u64,
+    #[prost(bool, tag = 2)]
+    pub opens_session: bool,
+    #[prost(bytes = "bytes", optional, tag = 3)]
+    pub request: Option<Bytes>,
 }
 
 /// A view of a `PublishRequest` that only counts: a `Vec<()>` allocates nothing.

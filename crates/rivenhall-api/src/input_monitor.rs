@@ -25,39 +25,11 @@ pub(crate) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// Detects a paused or unreachable node within 4 s, and still tolerates three TCP retransmissions.
 const MAX_SILENT_INTERVALS: u32 = 4;
 
-/// Which of a connection's waiting Publish streams report a transfer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ReportScope {
-    /// Every one.
-    Stream,
-    /// One of them, on behalf of all.
-    Connection,
-}
-
-impl ReportScope {
-    /// The value of the metadata entry `PROGRESS_REPORTS_KEY`.
-    pub fn to_metadata(self) -> &'static str {
-        match self {
-            Self::Stream => "1",
-            Self::Connection => "connection",
-        }
-    }
-
-    pub fn from_metadata(value: &[u8]) -> Self {
-        if value == Self::Connection.to_metadata().as_bytes() {
-            Self::Connection
-        } else {
-            Self::Stream
-        }
-    }
-}
-
 /// Clones observe the same connection.
 #[derive(Clone, Debug)]
 pub struct InputMonitor {
     state: Arc<Mutex<InputState>>,
-    /// In the order of [`ReportScope`].
-    transfer_notifies: Arc<[Notify; 2]>,
+    transfer_notify: Arc<Notify>,
     min_transfer_bytes: u64,
 }
 
@@ -80,7 +52,7 @@ impl InputMonitor {
         let sample = InputSample { time: Instant::now(), total_bytes: 0 };
         Self {
             state: Mutex::new(InputState { last_input: sample, last_notification: sample }).into(),
-            transfer_notifies: Arc::default(),
+            transfer_notify: Arc::default(),
             min_transfer_bytes: MIN_TRANSFER_BYTES + probe_bytes,
         }
     }
@@ -93,8 +65,7 @@ impl InputMonitor {
             && last_input.total_bytes >= last_notification.total_bytes + self.min_transfer_bytes
         {
             *last_notification = *last_input;
-            self.transfer_notifies[ReportScope::Stream as usize].notify_waiters();
-            self.transfer_notifies[ReportScope::Connection as usize].notify_one();
+            self.transfer_notify.notify_waiters();
         }
     }
 
@@ -115,8 +86,8 @@ impl InputMonitor {
     }
 
     /// Returns at a read of further data, a few times a second at most.
-    pub async fn wait_for_transfer(&self, scope: ReportScope) {
-        self.transfer_notifies[scope as usize].notified().await;
+    pub async fn wait_for_transfer(&self) {
+        self.transfer_notify.notified().await;
     }
 
     /// Returns after the first `period` without a transfer.

@@ -15,13 +15,11 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::NodeStatus;
+use crate::multiplexer::LazyMultiplexer;
 
 /// So many producers each get a connection, so that a few busy ones can use all of a node's gRPC
-/// threads. Further producers share those.
-const MIN_PRODUCER_CONNECTIONS: usize = 4;
-
-/// Of a node's 1,024 streams per connection, because a cancelled stream counts until it is reset.
-const MAX_PRODUCERS_PER_CONNECTION: usize = 768;
+/// threads. Further producers share those, with one PublishSessions call on each.
+const MAX_PRODUCER_CONNECTIONS: usize = 4;
 
 /// The connection for unary calls is closed after one to two such periods without a use.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -55,6 +53,15 @@ struct NodeConnections {
 pub(crate) struct Connection {
     pub(crate) client: GrpcClient,
     pub(crate) input: InputMonitor,
+    pub(crate) multiplexer: LazyMultiplexer,
+    /// Whether it had several users when the selector passed it to a call.
+    pub(crate) is_shared: bool,
+}
+
+impl From<Connection> for GrpcClient {
+    fn from(connection: Connection) -> Self {
+        connection.client
+    }
 }
 
 pub(crate) type ConnectAttempt = Shared<BoxFuture<'static, Result<Connection, ConnectError>>>;
@@ -89,11 +96,8 @@ impl ConnectionPool {
         let node = &mut *self.nodes[endpoint_index].lock();
         if role == Role::Producer {
             node.producers.retain(|it| it.strong_count() > 0);
-            let least_used =
-                node.producers.iter().min_by_key(|it| it.strong_count()).filter(|it| {
-                    node.producers.len() >= MIN_PRODUCER_CONNECTIONS
-                        && it.strong_count() < MAX_PRODUCERS_PER_CONNECTION
-                });
+            let least_used = (node.producers.iter().min_by_key(|it| it.strong_count()))
+                .filter(|_| node.producers.len() >= MAX_PRODUCER_CONNECTIONS);
             if let Some(connection) = least_used.and_then(Weak::upgrade) {
                 return connection;
             }
@@ -158,7 +162,7 @@ impl LazyConnection {
             let (client, input) =
                 connector.connect_with_monitor(&connector.endpoints()[index]).await?;
             has_connected.store(true, Relaxed);
-            Ok(Connection { client, input })
+            Ok(Connection { client, input, multiplexer: Default::default(), is_shared: false })
         }));
         let create_error = |cause: String| ConnectError::Unreachable { endpoint, cause };
         task.map(|result| result.map_err(|error| create_error(error.to_string()))?).boxed().shared()
@@ -221,11 +225,11 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn producers_share_connections_evenly_and_within_the_stream_limit() {
+    async fn producers_share_connections_evenly() {
         let pool = ConnectionPool::new(Cluster::generate().load_connector(0).into());
         let mut connections = Vec::new();
         for (producer_count, expected_counts) in
-            [(4, vec![1; 4]), (10, vec![3, 3, 2, 2]), (3080, vec![768, 768, 768, 768, 8])]
+            [(4, vec![1; 4]), (10, vec![3, 3, 2, 2]), (3080, vec![770; 4])]
         {
             connections.resize_with(producer_count, || pool.assign_connection(0, Role::Producer));
             let counts =

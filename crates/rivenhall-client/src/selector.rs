@@ -138,10 +138,14 @@ impl NodeSelector {
     }
 
     /// Repeats [`Self::call_any_node`] while all errors are temporary, until `deadline`.
-    pub(crate) async fn call_until<T, F: Future<Output = Result<Response<T>, Status>>>(
+    pub(crate) async fn call_until<
+        T,
+        C: From<Connection>,
+        F: Future<Output = Result<Response<T>, Status>>,
+    >(
         &mut self,
         deadline: Instant,
-        call: impl Fn(GrpcClient) -> F,
+        call: impl Fn(C) -> F,
     ) -> Result<T, Error> {
         let mut backoff = MIN_BACKOFF;
         loop {
@@ -157,10 +161,14 @@ impl NodeSelector {
     }
 
     /// Calls each node at most once, from the selected one on, until a call succeeds.
-    pub(crate) async fn call_any_node<T, F: Future<Output = Result<Response<T>, Status>>>(
+    pub(crate) async fn call_any_node<
+        T,
+        C: From<Connection>,
+        F: Future<Output = Result<Response<T>, Status>>,
+    >(
         &mut self,
         deadline: Instant,
-        call: &impl Fn(GrpcClient) -> F,
+        call: &impl Fn(C) -> F,
     ) -> Result<T, Error> {
         let mut errors = Vec::new();
         for untried_count in (1..=self.nodes.len() as u32).rev() {
@@ -211,11 +219,15 @@ impl NodeSelector {
 
     /// The node shares the time until `deadline` equally with the other untried nodes. The timeout
     /// starts again while a response is arriving.
-    async fn call_selected_node<T, F: Future<Output = Result<Response<T>, Status>>>(
+    async fn call_selected_node<
+        T,
+        C: From<Connection>,
+        F: Future<Output = Result<Response<T>, Status>>,
+    >(
         &mut self,
         deadline: Instant,
         untried_count: u32,
-        call: &impl Fn(GrpcClient) -> F,
+        call: &impl Fn(C) -> F,
     ) -> Result<T, Error> {
         self.get_connection();
         let endpoint = &self.pool.connector.endpoints()[self.selected_index];
@@ -231,12 +243,13 @@ impl NodeSelector {
         let attempt = lazy_connection.connect();
         let result = timeout_at(call_deadline, attempt.clone()).await;
         node.was_unauthenticated = matches!(&result, Ok(Err(error)) if error.is_unauthenticated());
-        let Connection { client, input } =
+        let connection =
             result.map_err(|_| create_timeout_error())?.map_err(Error::from_connect_error)?;
+        let (input, is_shared) = (connection.input.clone(), lazy_connection.is_shared());
         *self.active_input.lock() = input.clone();
         // Whether the connection's input can only be for this call.
-        let is_exclusive = self.role != Role::Unary && !lazy_connection.is_shared();
-        let mut response = pin!(call(client));
+        let is_exclusive = self.role != Role::Unary && !is_shared;
+        let mut response = pin!(call(Connection { is_shared, ..connection }.into()));
         loop {
             let start = input.take_sample();
             if let Ok(result) = timeout_at(call_deadline, &mut response).await {
@@ -285,10 +298,11 @@ mod tests {
             .await;
 
         let attempt = selector.get_connection().connect();
-        let stalled_call = |_| pending::<Result<Response<()>, Status>>();
+        let stalled_call = |_: GrpcClient| pending::<Result<Response<()>, Status>>();
         selector.call_any_node(Instant::now(), &stalled_call).await.unwrap_err();
         assert!(selector.get_connection().connect().ptr_eq(&attempt));
-        let failing_call = |_| ready(Err::<Response<()>, _>(Status::unavailable("reset")));
+        let failing_call =
+            |_: GrpcClient| ready(Err::<Response<()>, _>(Status::unavailable("reset")));
         selector.call_any_node(Instant::now(), &failing_call).await.unwrap_err();
         assert!(!selector.get_connection().connect().ptr_eq(&attempt));
     }

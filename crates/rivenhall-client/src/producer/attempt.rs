@@ -4,20 +4,16 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rivenhall_api::{
-    GrpcClient, InputMonitor, NodeEndpoint, PROGRESS_REPORTS_KEY, ReportScope, proto,
-};
+use rivenhall_api::{InputMonitor, NodeEndpoint, proto};
 use rivenhall_protocol::{CertificateVerifier, Cursor, ProducerName, Receipt};
-use tokio::sync::mpsc;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep_until};
-use tokio_stream::wrappers::ReceiverStream;
-use tonic::metadata::MetadataValue;
-use tonic::{Request, Response, Status, Streaming};
 
 use super::Shared;
 use super::pacer::RequestPacer;
 use super::probe::{Diagnosis, NodeProbe};
 use super::retry::{Progress, count_recent_stalls};
+use super::stream::PublishStream;
 use crate::client::verify_certificate;
 use crate::error::require_response;
 use crate::pool::LazyConnection;
@@ -26,31 +22,6 @@ use crate::{Certified, Error};
 
 /// A probe gets a sixth of the failover timeout, and so as much more time as the last receipt was late.
 const LATENESS_FACTOR: u32 = 6;
-
-/// A stream that the node has accepted. Nothing is sent before that, so a node that is paused or
-/// belongs to another committee cannot make an outcome unknown.
-pub(super) struct PublishStream {
-    connection: GrpcClient,
-    requests: mpsc::Sender<proto::PublishRequest>,
-    responses: Streaming<proto::PublishResponse>,
-}
-
-impl PublishStream {
-    pub(super) async fn open(
-        mut connection: GrpcClient,
-        report_scope: ReportScope,
-    ) -> Result<Response<Self>, Status> {
-        // With one slot, messages accumulate in the window while the connection is busy, and then
-        // leave in one request. That batches under load without any timer.
-        let (requests, receiver) = mpsc::channel(1);
-        let mut request = Request::new(ReceiverStream::new(receiver));
-        request
-            .metadata_mut()
-            .insert(PROGRESS_REPORTS_KEY, MetadataValue::from_static(report_scope.to_metadata()));
-        let response = connection.publish(request).await?;
-        Ok(response.map(|responses| Self { connection, requests, responses }))
-    }
-}
 
 pub(super) enum AttemptEnd {
     /// The stream is no longer needed, or failed while it had nothing to send.
@@ -82,9 +53,9 @@ struct SentCursor {
     first_sequence: u64,
 }
 
-enum Event<'a> {
+enum Event {
     Response(Result<proto::PublishResponse, Error>),
-    Writable(mpsc::Permit<'a, proto::PublishRequest>),
+    Writable(OwnedSemaphorePermit),
     WindowChanged,
     Timeout,
 }
@@ -98,7 +69,7 @@ impl Attempt<'_> {
     }
 
     async fn exchange_messages(&mut self, stream: PublishStream) -> Result<AttemptEnd, Error> {
-        let PublishStream { connection: client, requests, mut responses } = stream;
+        let PublishStream { client, request_slot, mut transport } = stream;
         let start_time = Instant::now();
         let name = self.shared.window.lock().name().clone();
         let (mut refusal, mut unconfirmed) = (None, None);
@@ -124,14 +95,16 @@ impl Attempt<'_> {
         loop {
             let (is_idle, can_send, is_request_small) = {
                 let window = self.shared.window.lock();
-                if *window.name() != name || (window.is_closed && window.is_empty()) {
+                let is_unused =
+                    window.is_empty() && (window.is_closed || !transport.may_stay_idle());
+                if *window.name() != name || is_unused {
                     return Ok(AttemptEnd::Idle);
                 }
                 // A refusal can overtake the receipts of earlier messages.
                 if let Some(refusal) = refusal.take_if(|_| window.in_flight_count() == 0) {
                     return Ok(AttemptEnd::Refused(refusal));
                 }
-                let can_send = refusal.is_none() && window.can_send();
+                let can_send = refusal.is_none() && window.can_send() && transport.is_writable();
                 (window.is_empty(), can_send, can_send && window.is_request_small())
             };
             let send_time =
@@ -149,8 +122,8 @@ impl Attempt<'_> {
             let deadline = compute_deadline(self);
             let event = tokio::select! {
                 biased;
-                item = responses.message() => Event::Response(require_response(self.endpoint, item)),
-                Ok(permit) = requests.reserve(), if can_send => Event::Writable(permit),
+                item = transport.receive_response() => Event::Response(require_response(self.endpoint, item)),
+                Ok(permit) = request_slot.clone().acquire_owned(), if can_send => Event::Writable(permit),
                 () = self.shared.changed.notified(), if !can_send => Event::WindowChanged,
                 () = sleep_until(send_time.map_or(deadline, |it| it.min(deadline))), if !is_idle => Event::Timeout,
                 diagnosis = &mut probe, if !is_idle && self.node_count > 1 => {
@@ -204,7 +177,7 @@ impl Attempt<'_> {
                 Event::Writable(permit) => {
                     let request = self.build_request(&mut unconfirmed);
                     self.pacer.handle_request(request.first_producer_sequence, Instant::now());
-                    permit.send(request);
+                    transport.send_request(request, permit);
                 }
                 Event::WindowChanged | Event::Timeout => {}
             }

@@ -7,6 +7,7 @@ mod options;
 mod pacer;
 mod probe;
 mod retry;
+mod stream;
 mod window;
 
 use std::collections::BTreeMap;

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rivenhall_api::ReportScope;
 use rivenhall_api::proto::{self, RefusalReason};
 use rivenhall_protocol::{Cursor, NodeId};
 use tokio::time::Instant;
 
-use super::attempt::{Attempt, AttemptEnd, PublishStream};
+use super::attempt::{Attempt, AttemptEnd};
 use super::pacer::RequestPacer;
+use super::stream::PublishStream;
 use super::{ProducerOptions, Shared};
 use crate::selector::{NodeSelector, compute_deadline};
 use crate::{Error, FailureReason};
@@ -101,11 +101,8 @@ impl RetryLoop {
         let mut last_reason = None;
         loop {
             let deadline = progress.compute_deadline(options);
-            let is_shared = selector.get_connection().is_shared();
-            let report_scope =
-                if is_shared { ReportScope::Connection } else { ReportScope::Stream };
-            let open = |connection| PublishStream::open(connection, report_scope);
-            let stream = match selector.call_until(deadline, open).await {
+            // The large futures are boxed, so that a producer without a stream is small.
+            let stream = match Box::pin(selector.call_until(deadline, PublishStream::open)).await {
                 Ok(stream) => stream,
                 Err(error) if error.is_temporary() => {
                     return Err(progress.into_timeout(options, error.into()));
@@ -136,7 +133,7 @@ impl RetryLoop {
                 node_count,
                 progress: &mut progress,
             };
-            let (failure, policy) = match attempt.run(stream).await {
+            let (failure, policy) = match Box::pin(attempt.run(stream)).await {
                 AttemptEnd::Idle => return Ok(()),
                 AttemptEnd::Refused(refusal) => {
                     let failure = AttemptFailure::from_refusal(node, &refusal);

@@ -110,7 +110,7 @@ async fn wrong_server_certificate_is_final_only_for_a_new_client_without_another
     assert_eq!(run_with_timeout(subscriber.read_message()).await.unwrap().id(), id);
 }
 
-/// More than a client's share of the node's connections, and than the streams of four connections.
+/// More than a client's share of the node's calls and sessions.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn thousands_of_open_producers_share_a_few_connections() {
     let cluster = Cluster::start().await;
@@ -118,9 +118,9 @@ async fn thousands_of_open_producers_share_a_few_connections() {
     let client = connect_to_addresses(&cluster, &[proxy.address]).await.unwrap();
     let options = ProducerOptions { name: None, ..create_options(1) };
     let producers =
-        Vec::from_iter((0..4200).map(|_| client.create_producer(options.clone()).unwrap()));
+        Vec::from_iter((0..20_000).map(|_| client.create_producer(options.clone()).unwrap()));
     let publish = async |it: &Producer| expect_receipt(it.publish(create_order(1)).await).await;
     let ids = join_all(producers.iter().map(publish)).await.into_iter().map(|it| it.id.sequence.0);
-    assert_eq!(std::collections::BTreeSet::from_iter(ids), (1..=4200).collect());
-    assert_eq!(proxy.connection_count.load(SeqCst), 6);
+    assert_eq!(std::collections::BTreeSet::from_iter(ids), (1..=20_000).collect());
+    assert_eq!(proxy.connection_count.load(SeqCst), 4);
 }

@@ -1,11 +1,13 @@
 //! A gRPC server with a node's address and TLS identity, whose responses the test chooses.
 
+use std::collections::HashMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use futures::StreamExt;
 use rivenhall_api::proto::broadcast_service_server::{BroadcastService, BroadcastServiceServer};
-use rivenhall_api::proto::{self, RefusalReason, publish_response};
+use rivenhall_api::proto::{self, RefusalReason, publish_response, session_response};
 use rivenhall_client::Client;
 use tokio::runtime::{self, Runtime};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -119,7 +121,7 @@ impl ScriptedNode {
     pub(crate) async fn accept_any_publish(&mut self) -> PublishCall {
         loop {
             let mut call = self.publish_calls.recv().await.unwrap();
-            if let Ok(Some(request)) = call.stream.message().await {
+            if let Some(Ok(request)) = call.stream.next().await {
                 call.requests.push(request);
                 return call;
             }
@@ -165,7 +167,7 @@ pub(crate) struct PublishCall {
     node: u16,
     /// Those read so far.
     pub(crate) requests: Vec<proto::PublishRequest>,
-    stream: Streaming<proto::PublishRequest>,
+    stream: BoxStream<proto::PublishRequest>,
     responses: mpsc::Sender<Result<proto::PublishResponse, Status>>,
 }
 
@@ -178,7 +180,7 @@ impl PublishCall {
     async fn try_read_messages(&mut self, numbers: RangeInclusive<u64>) -> Option<()> {
         let mut next_number = *numbers.start();
         while next_number <= *numbers.end() {
-            let request = run_with_timeout(self.stream.message()).await.ok()??;
+            let request = run_with_timeout(self.stream.next()).await?.ok()?;
             assert_eq!(request.first_producer_sequence, next_number);
             next_number += request.messages.len() as u64;
             self.requests.push(request);
@@ -190,7 +192,7 @@ impl PublishCall {
     /// Certifies each request as it arrives, until the client ends the stream. Returns their count.
     pub(crate) async fn certify_all_requests(mut self) -> u64 {
         let mut request_count = 0;
-        while let Ok(Some(request)) = self.stream.message().await {
+        while let Some(Ok(request)) = self.stream.next().await {
             let first_number = request.first_producer_sequence;
             drop(self.responses.reserve().await);
             self.send_receipts(first_number..=first_number + request.messages.len() as u64 - 1);
@@ -270,10 +272,52 @@ impl BroadcastService for Service {
         request: Request<Streaming<proto::PublishRequest>>,
     ) -> Result<Response<BoxStream<proto::PublishResponse>>, Status> {
         let (responses, receiver) = mpsc::channel(CHANNEL_CAPACITY);
-        let stream = request.into_inner();
+        let stream = request.into_inner().boxed();
         let call = PublishCall { node: self.node, requests: Vec::new(), stream, responses };
         self.publish_sender.send(call).await.map_err(|_| Status::unavailable("stopped"))?;
         Ok(Response::new(Box::pin(ReceiverStream::new(receiver))))
+    }
+
+    /// Presents each session as a [`PublishCall`].
+    async fn publish_sessions(
+        &self,
+        request: Request<Streaming<proto::SessionRequest>>,
+    ) -> Result<Response<BoxStream<proto::SessionResponse>>, Status> {
+        let (node, publish_sender) = (self.node, self.publish_sender.clone());
+        let mut sessions = HashMap::new();
+        let requests = request.into_inner().filter_map(async |request| request.ok());
+        let response_streams = requests.map(move |request| {
+            let (session, mut call) = (request.session, None);
+            if request.opens_session {
+                let (request_sender, requests) = futures::channel::mpsc::unbounded();
+                let (responses, receiver) = mpsc::channel(CHANNEL_CAPACITY);
+                let stream = requests.boxed();
+                call =
+                    Some((PublishCall { node, requests: Vec::new(), stream, responses }, receiver));
+                sessions.insert(session, request_sender);
+            }
+            match request.request {
+                Some(request) => drop(sessions[&session].unbounded_send(Ok(request))),
+                None => drop(sessions.remove(&session)),
+            }
+            let publish_sender = publish_sender.clone();
+            let serve = async move {
+                let Some((call, receiver)) = call else { return futures::stream::empty().boxed() };
+                drop(publish_sender.send(call).await);
+                let responses = ReceiverStream::new(receiver)
+                    .map(|it| session_response::Result::Response(it.unwrap()));
+                let error = proto::SessionError {
+                    code: tonic::Code::Unavailable.into(),
+                    description: "ended".into(),
+                };
+                responses
+                    .chain(futures::stream::iter([session_response::Result::Error(error)]))
+                    .boxed()
+            };
+            let results = futures::FutureExt::flatten_stream(serve);
+            results.map(move |it| Ok(proto::SessionResponse { session, result: Some(it) })).boxed()
+        });
+        Ok(Response::new(response_streams.flatten_unordered(None).boxed()))
     }
 
     async fn subscribe(

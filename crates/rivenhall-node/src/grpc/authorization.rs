@@ -76,7 +76,7 @@ impl Caller {
         let (is_allowed, key) = match method {
             // These disclose nothing about any message, and clients need the status for failover.
             Method::GetStatus | Method::GetEvidence | Method::GetProducer => return Ok(()),
-            Method::Publish => (!publish.is_empty(), "publish"),
+            Method::Publish | Method::PublishSessions => (!publish.is_empty(), "publish"),
             Method::Subscribe => (!subscribe.is_empty(), "subscribe"),
             Method::GetCertificate => (!subscribe.is_empty() || !publish.is_empty(), "subscribe"),
             Method::CommitCursor => (!consumers.is_empty(), "consumers"),

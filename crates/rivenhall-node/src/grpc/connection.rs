@@ -52,7 +52,7 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// gRPC's default, which tolerates a client's long garbage-collection pause.
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// Each producer and each subscription is one stream.
+/// Each subscription, and each producer without a session, is one stream.
 const MAX_STREAMS_PER_CONNECTION: u32 = 1024;
 
 /// Large enough that paused streams do not block the others. The quotas bound the memory.

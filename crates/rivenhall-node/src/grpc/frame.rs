@@ -1,4 +1,4 @@
-//! One gRPC response, of which large parts may be shared with stored batches instead of copied.
+//! One or more gRPC responses, of which large parts may be shared with stored batches instead of copied.
 
 use std::collections::VecDeque;
 use std::io::IoSlice;
@@ -34,6 +34,13 @@ impl Frame {
         let mut frame = Self::new(ByteCount::new(message.encoded_len()));
         frame.put_fields(message);
         frame
+    }
+
+    /// Appends a further response to a frame that is not being read yet.
+    pub(super) fn append_message(&mut self, message: &impl Message) {
+        self.copied.put_u8(0);
+        self.copied.put_u32(message.encoded_len() as u32);
+        self.put_fields(message);
     }
 
     /// `bytes` includes the prefix.

@@ -1,4 +1,4 @@
-//! One Publish stream: flow control, receipts, the comparison of retries (D1) and the refusal.
+//! One Publish stream or session: flow control, receipts, the comparison of retries (D1) and the refusal.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -7,9 +7,9 @@ use std::time::Instant;
 
 use futures::future::OptionFuture;
 use prost::Message;
+use rivenhall_api::InputMonitor;
 use rivenhall_api::proto::publish_response::Result as PublishResult;
 use rivenhall_api::proto::{self, PublishRequest, PublishResponse};
-use rivenhall_api::{InputMonitor, ReportScope};
 use rivenhall_protocol::{
     ClientId, Comparison, Receipt, Refusal, RefusalReason, SessionEvent, Staleness,
 };
@@ -22,9 +22,10 @@ use super::admission::{BEHIND_RETRY_DELAY_MS, StreamPermit};
 use super::authorization::Caller;
 use super::quota::{Account, Charge, ClientQuotas};
 use super::reads::read_store;
-use super::requests::{EncodedRequest, RequestReceiver};
-use super::responses::ResponseSender;
+use super::requests::EncodedRequest;
 use super::service::NodeService;
+use super::session_requests::RequestSource;
+use super::session_responses::PublishResponder;
 use super::submission::{DecodedRequest, RequestDecoder};
 use crate::engine::{EngineStopped, Session};
 
@@ -58,17 +59,25 @@ struct UnresolvedRequest {
     _charge: Charge,
 }
 
-pub(super) struct PublishStream {
-    service: NodeService,
+/// What the sessions of one call have in common.
+pub(super) struct PublishContext<'a> {
+    pub(super) service: &'a NodeService,
+    pub(super) client: Arc<ClientQuotas>,
+    pub(super) caller: Arc<Caller>,
+    pub(super) drain_token: CancellationToken,
+}
+
+pub(super) struct PublishStream<'a> {
+    service: &'a NodeService,
     session: Session,
     client: ClientId,
     decoder: RequestDecoder,
-    drain_token: CancellationToken,
+    drain_token: &'a CancellationToken,
     /// The connection's, if the client has asked for progress reports.
-    input: Option<(InputMonitor, ReportScope)>,
+    input: Option<InputMonitor>,
     is_progress_report_due: bool,
     /// `None` once the client has finished or a message is refused.
-    requests: Option<RequestReceiver>,
+    requests: Option<RequestSource>,
     /// Waits for space in `unresolved_bytes`. It is not hashed until then.
     next_request: Option<EncodedRequest>,
     /// An overflow is reported to the engine, whose refusal is still to come.
@@ -85,20 +94,17 @@ pub(super) struct PublishStream {
     last_response: Option<Result<proto::Refusal, Status>>,
 }
 
-impl PublishStream {
+impl<'a> PublishStream<'a> {
     pub(super) fn new(
-        service: NodeService,
-        requests: RequestReceiver,
-        client: &ClientQuotas,
-        caller: Arc<Caller>,
-        drain_token: CancellationToken,
-        input: Option<(InputMonitor, ReportScope)>,
+        PublishContext { service, client, caller, drain_token }: &'a PublishContext<'a>,
+        requests: RequestSource,
+        input: Option<InputMonitor>,
     ) -> Self {
         Self {
             session: service.engine.open_session(),
             service,
             client: client.id,
-            decoder: RequestDecoder::new(caller),
+            decoder: RequestDecoder::new(caller.clone()),
             drain_token,
             input,
             is_progress_report_due: false,
@@ -114,16 +120,17 @@ impl PublishStream {
         }
     }
 
-    pub(super) async fn run(mut self, responses: ResponseSender) -> Result<(), Status> {
+    pub(super) async fn run(&mut self, responses: &PublishResponder<'_>) -> Result<(), Status> {
         while self.requests.is_some() || !self.unresolved.is_empty() || self.is_refusal_pending {
             match self.wait_for_event().await? {
                 None if std::mem::take(&mut self.is_progress_report_due) => {
-                    responses.reserve_and_send(&PublishResponse::default()).await;
+                    responses.reserve_and_send(PublishResponse::default()).await;
                 }
                 None => {}
                 Some(SessionEvent::Certified(receipts)) => self.unsent_receipts = receipts.into(),
                 Some(SessionEvent::Compare(comparison)) => {
-                    self.compare_retry(comparison, &responses).await?;
+                    // Boxed, so that an open session is small.
+                    Box::pin(self.compare_retry(comparison, responses)).await?;
                 }
                 Some(SessionEvent::Aborted) => {
                     return Err(Status::unavailable(
@@ -133,13 +140,13 @@ impl PublishStream {
                 }
                 Some(SessionEvent::Refused(refusal)) => {
                     self.end_before(refusal.first_number, None);
-                    send_refusal(&self.service, &responses, encode_refusal(refusal)).await;
+                    send_refusal(self.service, responses, encode_refusal(refusal)).await;
                 }
             }
-            self.send_receipts(&responses).await?;
+            self.send_receipts(responses).await?;
         }
         if let Some(refusal) = self.last_response.take().transpose()? {
-            send_refusal(&self.service, &responses, refusal).await;
+            send_refusal(self.service, responses, refusal).await;
         }
         Ok(())
     }
@@ -159,7 +166,7 @@ impl PublishStream {
         }
         let is_reading = self.requests.is_some();
         let receive =
-            OptionFuture::from(self.requests.as_mut().map(RequestReceiver::receive_request));
+            OptionFuture::from(self.requests.as_mut().map(RequestSource::receive_request));
         let outage = async {
             self.service
                 .engine
@@ -170,8 +177,7 @@ impl PublishStream {
         };
         // A report must not keep the client waiting for a request that has arrived.
         let input = self.input.as_ref().filter(|_| self.unresolved.is_empty());
-        let transfer =
-            OptionFuture::from(input.map(|(input, scope)| input.wait_for_transfer(*scope)));
+        let transfer = OptionFuture::from(input.map(InputMonitor::wait_for_transfer));
         let admit = async { self.next_request.take().zip(charge.flatten()) };
         tokio::select! {
             biased;
@@ -207,7 +213,7 @@ impl PublishStream {
         Ok(())
     }
 
-    async fn send_receipts(&mut self, responses: &ResponseSender) -> Result<(), Status> {
+    async fn send_receipts(&mut self, responses: &PublishResponder<'_>) -> Result<(), Status> {
         while !self.unsent_receipts.is_empty() {
             let sent_count = self.send_receipt_batch(responses).await?;
             let end_number = self.unsent_receipts[0].producer_sequence + sent_count as u64;
@@ -261,9 +267,7 @@ impl PublishStream {
     /// Refuses every request that is not yet submitted, without decoding it.
     async fn refuse_overflow(&mut self) -> Result<(), EngineStopped> {
         let Some((producer, first_number)) = self.decoder.get_next_message() else {
-            let refusal =
-                Refusal { first_number: 0, next_number: 0, reason: RefusalReason::Overloaded };
-            self.end_before(0, Some(Ok(encode_refusal(refusal))));
+            self.end_before(0, Some(Ok(create_total_refusal())));
             return Ok(());
         };
         self.end_before(first_number, None);
@@ -274,14 +278,15 @@ impl PublishStream {
     async fn compare_retry(
         &mut self,
         mut comparison: Comparison,
-        responses: &ResponseSender,
+        responses: &PublishResponder<'_>,
     ) -> Result<(), Status> {
         let mut deliveries = self.service.engine.watch_deliveries();
         loop {
             deliveries.mark_unchanged();
             let remaining = comparison.clone();
             let resolve = move |store: &StoreReader| store.resolve_comparison(&remaining);
-            let ((receipts, refusal), _) = read_store(&self.service, responses, resolve).await?;
+            let ((receipts, refusal), _) =
+                read_store(self.service, responses.sender, resolve).await?;
             comparison.remove_prefix(receipts.len());
             self.unsent_receipts = receipts.into();
             if let Some(refusal) = refusal {
@@ -313,14 +318,15 @@ impl PublishStream {
     }
 
     /// Sends as many of the unsent receipts as fit in one response, and returns how many.
-    async fn send_receipt_batch(&self, responses: &ResponseSender) -> Result<usize, Status> {
+    async fn send_receipt_batch(&self, responses: &PublishResponder<'_>) -> Result<usize, Status> {
         let include_certificates = self.needs_certificate(&self.unsent_receipts[0]);
         let candidates = (self.unsent_receipts.iter().copied().take(MAX_RECEIPTS_PER_RESPONSE))
             .take_while(|receipt| self.needs_certificate(receipt) == include_certificates);
         let (reservation, receipts) = if include_certificates {
             let candidates = Vec::from_iter(candidates.take(MAX_CERTIFICATES_PER_RESPONSE));
             let read = move |store: &StoreReader| attach_certificates(store, &candidates);
-            let (receipts, _permit) = read_store(&self.service, responses, read).await?;
+            let (receipts, _permit) =
+                Box::pin(read_store(self.service, responses.sender, read)).await?;
             let size_bytes = receipts.iter().map(Message::encoded_len).sum();
             (responses.reserve_bytes(size_bytes).await, receipts)
         } else {
@@ -329,7 +335,7 @@ impl PublishStream {
         };
         let sent_count = receipts.len();
         let result = Some(PublishResult::Certified(proto::ReceiptBatch { receipts }));
-        responses.send_message(reservation, &PublishResponse { result });
+        responses.send_response(reservation, PublishResponse { result });
         Ok(sent_count)
     }
 
@@ -353,9 +359,14 @@ impl PublishStream {
     }
 }
 
-async fn send_refusal(
+/// Refuses all messages of a stream of which no request is decoded.
+pub(super) fn create_total_refusal() -> proto::Refusal {
+    encode_refusal(Refusal { first_number: 0, next_number: 0, reason: RefusalReason::Overloaded })
+}
+
+pub(super) async fn send_refusal(
     service: &NodeService,
-    responses: &ResponseSender,
+    responses: &PublishResponder<'_>,
     mut refusal: proto::Refusal,
 ) {
     if refusal.reason() == proto::RefusalReason::Overloaded && service.admission.is_behind() {
@@ -364,7 +375,7 @@ async fn send_refusal(
     }
     *service.engine.metrics.refusal_counts.lock().entry(refusal.reason()).or_default() += 1;
     let result = Some(PublishResult::Refused(refusal));
-    responses.reserve_and_send(&PublishResponse { result }).await;
+    responses.reserve_and_send(PublishResponse { result }).await;
 }
 
 /// Encodes the leading `receipts` that are adjacent in one batch, with their certificates.

@@ -22,6 +22,9 @@ const CONNECTIONS_PER_FREE_CONNECTION: usize = 7;
 /// Four for each connection. An open call takes a few KiB.
 const MAX_CALLS: usize = 16_384;
 
+/// Of all PublishSessions calls. An open session takes about 5 KiB.
+const MAX_SESSIONS: usize = 32_768;
+
 /// Requests that have arrived and wait for their call. One client can fill 11 stream windows.
 const MAX_UNREAD_BYTES: usize = 96 << 20;
 
@@ -136,7 +139,7 @@ pub(super) struct ResponseShare {
 
 pub(super) struct NodeQuotas {
     /// Both are in the order of the fields of [`ClientQuotas`].
-    accounts: [Account; 5],
+    accounts: [Account; 6],
     pools: [Pool; 3],
     name_hasher: RandomState,
     clients: Mutex<HashMap<ClientId, Weak<ClientQuotas>>>,
@@ -147,6 +150,7 @@ pub(super) struct ClientQuotas {
     pub(super) id: ClientId,
     connections: Account,
     pub(super) calls: Account,
+    pub(super) sessions: Account,
     pub(super) unread_bytes: Account,
     pub(super) unresolved_bytes: Account,
     pub(super) stalled_bytes: Account,
@@ -175,6 +179,7 @@ impl NodeQuotas {
             accounts: [
                 max_connections,
                 MAX_CALLS,
+                MAX_SESSIONS,
                 MAX_UNREAD_BYTES,
                 MAX_UNRESOLVED_BYTES,
                 MAX_STALLED_BYTES,
@@ -192,7 +197,7 @@ impl NodeQuotas {
         if let Some(client) = clients.get(&id).and_then(Weak::upgrade) {
             return client;
         }
-        let [connections, calls, unread_bytes, unresolved_bytes, stalled_bytes] =
+        let [connections, calls, sessions, unread_bytes, unresolved_bytes, stalled_bytes] =
             self.accounts.each_ref().map(Account::open_subaccount);
         let [active_bytes, log_reads, archive_reads] = &self.pools;
         let open_share = || ResponseShare {
@@ -203,6 +208,7 @@ impl NodeQuotas {
             id,
             connections,
             calls,
+            sessions,
             unread_bytes,
             unresolved_bytes,
             stalled_bytes,

@@ -24,12 +24,14 @@ const MAX_WITHHELD_BYTES: usize = STREAM_WINDOW_BYTES as usize / 2;
 pub(super) struct EncodedRequest {
     /// Includes the prefix.
     pub(super) frame: Bytes,
+    /// The part of `frame` that is decoded.
+    pub(super) message: Bytes,
     _charge: Charge,
 }
 
 impl EncodedRequest {
     pub(super) fn decode<M: BoundedMessage>(&self) -> Result<M, Status> {
-        M::decode_bounded(self.frame.slice(PREFIX_BYTES..))
+        M::decode_bounded(self.message.clone())
     }
 }
 
@@ -123,7 +125,8 @@ impl FrameReader {
         while frame.len() < size_bytes {
             self.read_bytes(&mut frame, size_bytes).await?;
         }
-        Ok(Some(EncodedRequest { frame: frame.into(), _charge }))
+        let frame = Bytes::from(frame);
+        Ok(Some(EncodedRequest { message: frame.slice(PREFIX_BYTES..), frame, _charge }))
     }
 
     fn parse_prefix(&self, mut prefix: &[u8]) -> Result<usize, Status> {

@@ -33,7 +33,7 @@ pub(super) const MAX_UNSENT_RESPONSES: usize = 2;
 const STALL_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// A response up to this size counts as stalled from the start, which saves a timer and two turns.
-const MAX_UNTRACKED_BYTES: usize = 8 << 10;
+pub(super) const MAX_UNTRACKED_BYTES: usize = 8 << 10;
 
 /// How long a response may stay in the connection's write buffer after its call is reset.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(1);

@@ -1,7 +1,7 @@
 //! Passes each call to its handler: directly if it reads the store, and otherwise through tonic.
 //!
 //! tonic keeps a buffer as large as a stream's largest message for as long as the stream is open,
-//! which no quota could bound, so the two long-lived calls do not use it.
+//! which no quota could bound, so the long-lived calls do not use it.
 
 use std::sync::{Arc, OnceLock};
 
@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use http_body_util::{BodyExt, Full, StreamBody};
 use rivenhall_api::proto::Method;
 use rivenhall_api::proto::broadcast_service_server::SERVICE_NAME;
-use rivenhall_api::{COMMITTEE_DIGEST_KEY, PROGRESS_REPORTS_KEY, ReportScope};
+use rivenhall_api::{COMMITTEE_DIGEST_KEY, PROGRESS_REPORTS_KEY};
 use rivenhall_protocol::InvalidInput;
 use tonic::body::Body;
 use tonic::codegen::Service;
@@ -21,10 +21,13 @@ use tonic::{Code, Status};
 use super::authorization::Caller;
 use super::certificates::send_certificate;
 use super::frame::Frame;
-use super::publish::PublishStream;
+use super::publish::{PublishContext, PublishStream};
 use super::requests::RequestReceiver;
 use super::responses::{Reservation, Responder, ResponseSender};
 use super::service::NodeService;
+use super::session_requests::RequestSource;
+use super::session_responses::PublishResponder;
+use super::sessions::serve_sessions;
 use super::subscribe::SubscribeStream;
 use crate::engine::EngineStopped;
 
@@ -69,11 +72,10 @@ impl Router {
             Err(status) => return responder.reject_call(status),
         };
         match method {
-            Method::Publish => {
-                let report_scope = (head.headers.get(PROGRESS_REPORTS_KEY))
-                    .map(|value| ReportScope::from_metadata(value.as_bytes()));
+            Method::Publish | Method::PublishSessions => {
+                let has_reports = head.headers.contains_key(PROGRESS_REPORTS_KEY);
                 drop(head);
-                self.serve_publish(requests, responder, caller, report_scope).await;
+                self.serve_publish(method, requests, responder, caller, has_reports).await;
             }
             Method::Subscribe => {
                 drop(head);
@@ -127,10 +129,11 @@ impl Router {
 
     async fn serve_publish(
         &self,
+        method: Method,
         requests: RequestReceiver,
         responder: Responder,
         caller: Arc<Caller>,
-        report_scope: Option<ReportScope>,
+        has_reports: bool,
     ) {
         let supervisor = &self.service.supervisor;
         let (_drain_delay, drain_token) =
@@ -138,15 +141,21 @@ impl Router {
         if drain_token.is_cancelled() {
             return responder.reject_call(EngineStopped.into());
         }
-        let stream = PublishStream::new(
-            self.service.clone(),
-            requests,
-            &responder.client,
-            caller,
-            drain_token,
-            report_scope.map(|scope| (responder.input.clone(), scope)),
-        );
-        responder.run_handler(|sender| Box::pin(stream.run(sender))).await;
+        let (client, input) = (responder.client.clone(), responder.input.clone());
+        let context = &PublishContext { service: &self.service, client, caller, drain_token };
+        if method == Method::PublishSessions {
+            let serve = |sender| Box::pin(serve_sessions(context, requests, sender, input));
+            return responder.run_handler(serve).await;
+        }
+        let serve = |sender| {
+            Box::pin(async move {
+                let requests = RequestSource::Stream(requests);
+                let mut stream =
+                    PublishStream::new(context, requests, has_reports.then_some(input));
+                stream.run(&PublishResponder::new_for_stream(&sender)).await
+            })
+        };
+        responder.run_handler(serve).await;
     }
 
     /// The request keeps its charge, which then stands for the subject patterns.

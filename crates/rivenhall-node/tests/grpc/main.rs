@@ -10,6 +10,7 @@ mod interceptor;
 mod invalid_input;
 mod permissions;
 mod publish;
+mod sessions;
 mod shutdown;
 mod stalled_archive;
 mod stored_encoding;

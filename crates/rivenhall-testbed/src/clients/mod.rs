@@ -90,7 +90,7 @@ pub(crate) struct Clients {
 }
 
 impl Clients {
-    /// Connects the clients whose home node is in `home_nodes`, each with its own connection.
+    /// Connects the clients whose home node is in `home_nodes`.
     /// Subscribers continue from their cursors in `record`.
     pub(crate) async fn connect(
         workload: &Arc<Workload>,
@@ -214,19 +214,26 @@ impl Clients {
         let first_producer = (self.earlier_record.start_count * publishers.len()) as u32;
         self.earlier_record.start_count += 1;
         let specs = (0..).zip(publishers).filter(|(_, spec)| home_nodes.contains(&spec.home_node));
-        let profile_paths = specs.clone().map(|(_, spec)| {
-            if scenario.is_honest(spec.home_node) {
+        // The publishers with the same key share a client.
+        let get_client_key = |index: u32, home_node: usize| {
+            ((!scenario.load.shared_client).then_some(index), home_node)
+        };
+        let profile_paths = BTreeMap::from_iter(specs.clone().map(|(index, spec)| {
+            let path = if scenario.is_honest(spec.home_node) {
                 layout.firm_profile_path(&spec.firm)
             } else {
                 layout.node_profile_path(NodeId(spec.home_node as u16))
-            }
-        });
+            };
+            (get_client_key(index, spec.home_node), path)
+        }));
         let thread_count = (std::thread::available_parallelism()?.get()
             / CORES_PER_PUBLISHER_THREAD)
-            .max(specs.clone().count().div_ceil(MAX_PUBLISHERS_PER_THREAD));
-        let clients =
-            self.threads.connect_clients("publishers", thread_count, profile_paths.collect());
-        for ((index, spec), (runtime, client)) in specs.zip(clients.await?) {
+            .max(profile_paths.len().div_ceil(MAX_PUBLISHERS_PER_THREAD));
+        let (keys, profile_paths): (Vec<_>, _) = profile_paths.into_iter().unzip();
+        let clients = self.threads.connect_clients("publishers", thread_count, profile_paths);
+        let clients = BTreeMap::from_iter(keys.into_iter().zip(clients.await?));
+        for (index, spec) in specs {
+            let (runtime, client) = clients[&get_client_key(index, spec.home_node)].clone();
             let _context = runtime.enter();
             // A liar has no subscriber, so its publishers have nothing to react to.
             let subscriber =

@@ -23,6 +23,8 @@ pub(crate) struct Load {
     pub message_count: Option<u64>,
     /// Publisher connections: one per node by default, and at least one per firm.
     publishers: Option<usize>,
+    /// Whether the publishers of a node share one client, and so its connections.
+    pub shared_client: bool,
     /// The most bytes that one publisher has offered without an outcome.
     pub publisher_window: ByteSize,
     /// The part of a firm's traffic that its first node takes. Every node then has a publisher.
@@ -81,6 +83,7 @@ impl Default for Load {
             phases: Vec::new(),
             message_count: None,
             publishers: None,
+            shared_client: false,
             publisher_window: ByteSize::mib(8),
             first_node_percent: None,
             short_lived: None,
