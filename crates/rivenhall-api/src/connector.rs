@@ -163,6 +163,11 @@ impl Connector {
         Ok(self.open_monitored_channel(endpoint).await?.channel)
     }
 
+    /// Tests the link to `endpoint` without a TLS handshake. The caller sets the timeout.
+    pub async fn is_reachable(&self, endpoint: &NodeEndpoint) -> bool {
+        self.dialer.is_reachable(endpoint).await
+    }
+
     /// After calls that began at `start_time` have timed out, returns whether a slow lookup of a host
     /// name may be the cause. If so, that lookup has ended.
     pub async fn wait_for_slow_lookup(&self, start_time: Instant) -> bool {

@@ -95,6 +95,12 @@ impl NodeDialer {
         Ok(Box::new(stream))
     }
 
+    /// Whether the node's kernel accepts a connection, which it does however busy the node is.
+    pub(crate) async fn is_reachable(&self, endpoint: &NodeEndpoint) -> bool {
+        endpoint.get_socket_path().is_some()
+            || tokio::net::TcpStream::connect(&endpoint.address).await.is_ok()
+    }
+
     /// The resolver has its own timeouts.
     async fn resolve_address(&self, address: &str) -> io::Result<Vec<SocketAddr>> {
         self.lookups.send_modify(|lookups| lookups.running_count += 1);

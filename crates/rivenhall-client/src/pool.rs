@@ -73,8 +73,29 @@ pub(crate) struct LazyConnection {
     endpoint_index: usize,
     has_connected: Arc<AtomicBool>,
     attempt: Mutex<Option<ConnectAttempt>>,
-    /// With the time of its arrival.
-    last_status: tokio::sync::Mutex<Option<(Instant, Option<Arc<NodeStatus>>)>>,
+    pub(crate) status: SharedProbe<Option<Arc<NodeStatus>>>,
+    /// Whether the node is silent only because it is busy.
+    pub(crate) is_busy: SharedProbe<bool>,
+}
+
+/// Lets any number of waiting producers probe a node as often as one. It holds the last result, with
+/// the time of its arrival.
+#[derive(Default)]
+pub(crate) struct SharedProbe<T>(tokio::sync::Mutex<Option<(Instant, T)>>);
+
+impl<T: Clone> SharedProbe<T> {
+    /// Awaits `probe`, unless another user has received its result within `max_age`.
+    pub(crate) async fn get_result(&self, max_age: Duration, probe: impl Future<Output = T>) -> T {
+        let start_time = Instant::now();
+        let mut last_result = self.0.lock().await;
+        match &*last_result {
+            Some((time, result)) if start_time - *time < max_age => result.clone(),
+            _ => {
+                let result = probe.await;
+                last_result.insert((Instant::now(), result)).1.clone()
+            }
+        }
+    }
 }
 
 impl ConnectionPool {
@@ -110,7 +131,8 @@ impl ConnectionPool {
                 endpoint_index,
                 has_connected: self.has_connected.clone(),
                 attempt: Mutex::default(),
-                last_status: Default::default(),
+                status: SharedProbe::default(),
+                is_busy: SharedProbe::default(),
             })
         });
         match role {
@@ -180,24 +202,6 @@ impl LazyConnection {
     /// Closes the connection once its open calls have ended.
     pub(crate) fn close(&self) {
         *self.attempt.lock() = None;
-    }
-
-    /// Awaits `request`, unless another user has received its result within `max_age`. Any number of
-    /// waiting producers thereby probes a node as often as one.
-    pub(crate) async fn share_status(
-        &self,
-        max_age: Duration,
-        request: impl Future<Output = Option<NodeStatus>>,
-    ) -> Option<Arc<NodeStatus>> {
-        let start_time = Instant::now();
-        let mut last_status = self.last_status.lock().await;
-        match &*last_status {
-            Some((time, status)) if start_time - *time < max_age => status.clone(),
-            _ => {
-                let status = request.await.map(Arc::new);
-                last_status.insert((Instant::now(), status)).1.clone()
-            }
-        }
     }
 }
 

@@ -133,8 +133,9 @@ impl NodeSelector {
     /// Returns the selected node's availability of at most `max_age` ago, unless that call failed.
     pub(crate) async fn poll_availability(&mut self, max_age: Duration) -> Option<Arc<NodeStatus>> {
         let connection = self.get_connection().clone();
-        let request = async { self.call_without_failover(&request_availability).await.ok() };
-        connection.share_status(max_age, request).await
+        let request =
+            async { self.call_without_failover(&request_availability).await.ok().map(Arc::new) };
+        connection.status.get_result(max_age, request).await
     }
 
     /// Repeats [`Self::call_any_node`] while all errors are temporary, until `deadline`.

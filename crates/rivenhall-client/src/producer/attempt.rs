@@ -83,7 +83,7 @@ impl Attempt<'_> {
         let mut may_await_dependency = true;
         let node_probe = NodeProbe {
             shared,
-            node: self.endpoint.node,
+            endpoint: self.endpoint,
             client,
             connection,
             input,

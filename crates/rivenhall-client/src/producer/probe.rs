@@ -1,22 +1,25 @@
 //! Decides whether a producer that gets no receipt leaves its node.
 //!
-//! A node that is paused, unreachable or stuck is left soon. One that still certifies messages only
-//! has a queue, and all of its producers together would give a sibling the same queue, with copies
+//! A node that is paused, unreachable or stuck is left soon. One that still certifies messages, by
+//! its own status or by that of a sibling, only has a queue, and all of its producers together would give a sibling the same queue, with copies
 //! of their messages on top. They leave at random times. A probe moves a producer only to a sibling that
 //! is ready; otherwise the failover timeout decides.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::try_join;
 use parking_lot::Mutex;
-use rivenhall_api::{GrpcClient, InputMonitor, InputSample};
+use rivenhall_api::{GrpcClient, InputMonitor, InputSample, NodeEndpoint};
 use rivenhall_protocol::NodeId;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Shared;
+use crate::NodeStatus;
 use crate::client::request_availability;
-use crate::pool::LazyConnection;
+use crate::pool::{LazyConnection, Role};
 use crate::selector::compute_deadline;
 
 /// A node that sends no receipt for this part of the failover timeout is probed, and has as long
@@ -25,6 +28,9 @@ const PROBE_TIMEOUT_DIVISOR: u32 = 6;
 
 /// A node that is behind confirms in bursts, so one probe without progress proves nothing.
 const MAX_UNCHANGED_PROBES: u32 = 2;
+
+/// A silent node that is found to be busy is examined again after this many probe timeouts.
+const BUSY_RECHECK_FACTOR: u32 = 2;
 
 /// How long a producer waits in a queue, relative to its failover timeout.
 const QUEUE_PERCENTAGES: Range<u32> = 100..500;
@@ -36,7 +42,7 @@ pub(super) enum Diagnosis {
 
 pub(super) struct NodeProbe<'a> {
     pub(super) shared: &'a Shared,
-    pub(super) node: NodeId,
+    pub(super) endpoint: &'a NodeEndpoint,
     pub(super) client: GrpcClient,
     pub(super) connection: &'a LazyConnection,
     pub(super) input: &'a InputMonitor,
@@ -50,7 +56,7 @@ pub(super) struct NodeProbe<'a> {
 impl NodeProbe<'_> {
     /// Starts at a receipt, or when the first message is sent.
     pub(super) async fn wait_until_unusable(&self, failover_timeout: Duration) -> Diagnosis {
-        let Self { shared, node, .. } = *self;
+        let shared = self.shared;
         let probe_timeout = failover_timeout / PROBE_TIMEOUT_DIVISOR;
         // The sibling gets at least half of the producer's timeout.
         let queue_timeout =
@@ -58,27 +64,25 @@ impl NodeProbe<'_> {
                 .min(shared.options.timeout / 2);
         let queue_deadline = compute_deadline(Instant::now(), queue_timeout);
         let (mut last_sequence, mut unchanged_count) = (None, 0);
-        let find_sibling =
-            || shared.client.wait_for_ready_node(node, Duration::ZERO, probe_timeout, |_| true);
         loop {
             sleep(probe_timeout).await;
-            let request =
-                async { Some(request_availability(self.client.clone()).await.ok()?.into_inner()) };
-            let status = tokio::select! {
-                biased;
-                status = self.connection.share_status(probe_timeout, request) => status,
-                _ = self.input.wait_for_stall(probe_timeout).then(|()| find_sibling()) => return Diagnosis::Stalled,
+            // Boxed, since most receipts arrive before this.
+            let Ok(status) = Box::pin(self.probe_node(probe_timeout, queue_deadline)).await else {
+                return Diagnosis::Stalled;
             };
             *self.last_sample.lock() = self.input.take_sample();
             let Some(status) = status else { continue };
-            let own_entry = status.delivered.iter().find(|id| id.sender == u32::from(node.0));
-            let sequence = own_entry.map_or(0, |id| id.sequence);
+            let sequence = self.get_node_sequence(&status);
             let previous_sequence = last_sequence.replace(sequence);
             let has_advanced = previous_sequence.is_some_and(|previous| previous < sequence);
             unchanged_count =
                 if previous_sequence == Some(sequence) { unchanged_count + 1 } else { 0 };
-            let is_stuck =
-                status.disk_stalled || (!status.current && unchanged_count >= MAX_UNCHANGED_PROBES);
+            // A probe makes a node check itself, so a node that reaches its peers has less lag.
+            let is_cut_off = status
+                .lag_ms
+                .is_some_and(|it| Duration::from_millis(it) >= probe_timeout.saturating_mul(5) / 2);
+            let is_stuck = status.disk_stalled
+                || ((!status.current || is_cut_off) && unchanged_count >= MAX_UNCHANGED_PROBES);
             let is_due = queue_deadline <= Instant::now();
             // Leaving before the node can refuse a missing dependency would make the outcome unknown.
             let may_leave = !shared.has_unproven_dependency();
@@ -86,9 +90,77 @@ impl NodeProbe<'_> {
                 *self.queue_time.lock() = Instant::now();
             }
             let should_leave = may_leave && (is_stuck || (has_advanced && is_due));
-            if should_leave && timeout(probe_timeout, find_sibling()).await.is_ok() {
+            if should_leave
+                && timeout(probe_timeout, Box::pin(self.find_sibling(probe_timeout))).await.is_ok()
+            {
                 return if is_stuck { Diagnosis::Stalled } else { Diagnosis::Queued };
             }
         }
+    }
+
+    /// Returns the node's status, or `Err` with a ready sibling if the node is paused or unreachable.
+    async fn probe_node(
+        &self,
+        probe_timeout: Duration,
+        queue_deadline: Instant,
+    ) -> Result<Option<Arc<NodeStatus>>, NodeId> {
+        let request = async {
+            Some(Arc::new(request_availability(self.client.clone()).await.ok()?.into_inner()))
+        };
+        let wait_for_failure = async {
+            loop {
+                let check = async {
+                    self.input.wait_for_stall(probe_timeout / 2).await;
+                    let check = self.check_busy(probe_timeout / 2);
+                    self.connection.is_busy.get_result(probe_timeout, check).await
+                };
+                if !tokio::join!(check, self.input.wait_for_stall(probe_timeout)).0 {
+                    return self.find_sibling(probe_timeout).await;
+                }
+                *self.queue_time.lock() = queue_deadline.min(Instant::now());
+                sleep(probe_timeout.saturating_mul(BUSY_RECHECK_FACTOR)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            status = self.connection.status.get_result(probe_timeout, request) => Ok(status),
+            sibling = wait_for_failure => Err(sibling),
+        }
+    }
+
+    /// Whether the link works, and a sibling delivers new messages of the node within `period`.
+    async fn check_busy(&self, period: Duration) -> bool {
+        let client = &self.shared.client;
+        let watch_chain = async {
+            let sibling = self.find_sibling(period).await;
+            let mut selector = client.create_selector(Role::Unary, Some(sibling)).ok()?;
+            let first_sequence =
+                self.get_node_sequence(&*selector.poll_availability(period / 4).await?);
+            sleep(period).await;
+            Some(
+                first_sequence
+                    < self.get_node_sequence(&*selector.poll_availability(period / 4).await?),
+            )
+        };
+        let link = timeout(2 * period, client.connector.is_reachable(self.endpoint));
+        // Either failure decides at once.
+        let checks = try_join(
+            link.map(|it| it.ok().filter(|&it| it).ok_or(())),
+            watch_chain.map(|it| it.filter(|&it| it).ok_or(())),
+        );
+        checks.await.is_ok()
+    }
+
+    async fn find_sibling(&self, interval: Duration) -> NodeId {
+        self.shared
+            .client
+            .wait_for_ready_node(self.endpoint.node, Duration::ZERO, interval, |_| true)
+            .await
+    }
+
+    /// The last message of the probed node that `status` has delivered.
+    fn get_node_sequence(&self, status: &NodeStatus) -> u64 {
+        let entry = status.delivered.iter().find(|id| id.sender == u32::from(self.endpoint.node.0));
+        entry.map_or(0, |id| id.sequence)
     }
 }

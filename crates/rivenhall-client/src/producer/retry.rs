@@ -15,7 +15,7 @@ use super::{ProducerOptions, Shared};
 use crate::selector::{NodeSelector, compute_deadline};
 use crate::{Error, FailureReason};
 
-/// A stall extends the failover timeout for this long, even if receipts follow. So producers that
+/// A stall under load extends the failover timeout for this long, even if receipts follow. So producers that
 /// overload each node in turn move ever more slowly.
 const STALL_COST: Duration = Duration::from_secs(30);
 const MAX_RECENT_STALLS: u32 = 2;
@@ -141,15 +141,17 @@ impl RetryLoop {
                     (failure, shared.select_policy(&refusal))
                 }
                 end @ (AttemptEnd::Stalled(duration) | AttemptEnd::Queued(duration)) => {
-                    // Only the first failover from a failed node sends the whole window at once.
+                    // A node that has failed after prompt receipts is no sign of overload, so the
+                    // whole window is sent at once, and the next failover is as fast.
                     if matches!(end, AttemptEnd::Queued(_))
-                        || count_recent_stalls(*stall_debt_time) > 0
+                        || progress.stall_count > 0
+                        || !pacer.get_lateness().is_zero()
                     {
                         shared.window.lock().limit_resend();
+                        let now = Instant::now();
+                        *stall_debt_time = (now.max(*stall_debt_time) + STALL_COST)
+                            .min(now + MAX_RECENT_STALLS * STALL_COST);
                     }
-                    let now = Instant::now();
-                    *stall_debt_time = (now.max(*stall_debt_time) + STALL_COST)
-                        .min(now + MAX_RECENT_STALLS * STALL_COST);
                     progress.stall_count += 1;
                     let error = Error::new_unresponsive(endpoint, duration);
                     // On a slow link, abandoned receipts would delay those of the next attempt.

@@ -150,3 +150,32 @@ async fn producer_times_out_while_others_on_its_connection_get_receipts() {
         _ = expect_unknown(pending, "TIMEOUT") => {}
     }
 }
+
+#[tokio::test]
+async fn silent_node_is_kept_while_its_sibling_delivers_its_messages() {
+    let mut firm = ScriptedFirm::start().await;
+    let [node, sibling] = &mut firm.nodes;
+    let status = sibling.status.clone();
+    status.send_modify(|status| status.ready = true);
+    let failover_timeout = ProducerOptions::default().failover_timeout;
+    let options = ProducerOptions { failover_timeout, ..create_options(1) };
+    let producer = firm.client.create_producer(options).unwrap();
+    let [pending] = publish_orders(&producer, [1]).await;
+    let _call = node.accept_publish(1..=1).await;
+    node.pause().await;
+    // Three times the silence after which a paused node is left, and less than the keepalive timeout.
+    let deliver_messages = async {
+        let start_time = Instant::now();
+        for sequence in (1..).take_while(|_| start_time.elapsed() < Duration::from_secs(3)) {
+            status.send_modify(|it| it.delivered = vec![parse_id(&format!("0:{sequence}")).into()]);
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = deliver_messages => {}
+        _ = sibling.accept_any_publish() => panic!("the producer has left a busy node"),
+    }
+    sibling.accept_publish(1..=1).await.send_receipts(1..=1);
+    expect_receipt(pending).await;
+}

@@ -66,3 +66,29 @@ async fn status_probes_during_a_long_dependency_timeout_prevent_no_failover() {
     let (receipt, ()) = tokio::join!(expect_receipt(pending), certify);
     assert_eq!(receipt.id, parse_id("1:2"));
 }
+
+/// With the failover timeout alone, or with one that each failover extends, this takes 4 timeouts.
+#[tokio::test]
+async fn nodes_that_are_cut_off_in_turn_are_each_left_after_half_of_the_failover_timeout() {
+    let mut firm = ScriptedFirm::start().await;
+    let failover_timeout = ProducerOptions::default().failover_timeout;
+    let options = ProducerOptions { failover_timeout, ..create_options(1) };
+    let producer = firm.client.create_producer(options).unwrap();
+    let [pending] = publish_orders(&producer, [1]).await;
+    let mut call = firm.nodes[0].accept_publish(1..=1).await;
+    call.send_receipts(1..=1);
+    expect_receipt(pending).await;
+    let start_time = tokio::time::Instant::now();
+    for number in 2..=5 {
+        let sibling_index = (number as usize + 1) % 2;
+        for (index, node) in firm.nodes.iter().enumerate() {
+            let lag_ms = Some(if index == sibling_index { 0 } else { 1500 });
+            node.status.send_modify(|it| (it.ready, it.current, it.lag_ms) = (true, true, lag_ms));
+        }
+        let [pending] = publish_orders(&producer, [number]).await;
+        call = firm.nodes[sibling_index].accept_publish(number..=number).await;
+        call.send_receipts(number..=number);
+        expect_receipt(pending).await;
+    }
+    assert!(start_time.elapsed() < 4 * failover_timeout, "{:?}", start_time.elapsed());
+}

@@ -23,6 +23,9 @@ const STALL_THRESHOLD: Duration = Duration::from_millis(2500);
 /// 500 ms. After this wait, the availability is the engine's last report, without a lag.
 const FRESHNESS_TIMEOUT: Duration = Duration::from_millis(100);
 
+/// A client that waits compares `lag_ms` with its own wait, so an older result is renewed.
+const MAX_UNPROBED_LAG: Duration = Duration::from_millis(250);
+
 impl Monitor {
     pub(crate) async fn get_status(&self) -> Result<proto::GetStatusResponse, EngineStopped> {
         let NodeContext { committee, node, engine, store, trust, versions, .. } = &self.context;
@@ -87,6 +90,9 @@ impl Monitor {
     pub(crate) async fn get_availability(&self) -> Result<proto::GetStatusResponse, EngineStopped> {
         let NodeContext { engine, store, .. } = &self.context;
         let (staleness, lag) = engine.get_freshness().await?;
+        if lag > Some(MAX_UNPROBED_LAG) {
+            engine.request_probe().await?;
+        }
         let readiness = engine.watch_ready().borrow().clone();
         let earliest = encode_cursor(&store.get_earliest_cursor());
         Ok(proto::GetStatusResponse {

@@ -180,7 +180,11 @@ impl BinaryOption {
 /// Raises the soft limit to the hard limit. The nodes inherit it.
 fn raise_open_file_limit(setup: &HostSetup) -> Result<()> {
     let Workload { scenario, checker_plan, .. } = &*setup.workload;
-    let client_count = u64::from(checker_plan.producer_count + checker_plan.subscriber_count);
+    let publishing_client_count = match scenario.load.shared_client {
+        true => scenario.topology.node_count as u32,
+        false => checker_plan.producer_count,
+    };
+    let client_count = u64::from(publishing_client_count + checker_plan.subscriber_count);
     let mut required_count = client_count * FILE_DESCRIPTORS_PER_CLIENT;
     if scenario.needs_proxies() {
         required_count += Wan::count_file_descriptors(scenario.topology.node_count) as u64;
