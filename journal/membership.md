@@ -1,7 +1,6 @@
 # Membership changes
 
-**State: the rules are model-checked, and the product has only their types** (`Position`, the genesis digest and
-`CommitteeHistory`). It still runs one epoch. [`experiments/epochs.patch`](../experiments/epochs.patch) builds M1 to M4, and lists the next steps.
+**State: the product changes limits (M1 to M6, M10).** The other rules are model-checked, and not built.
 
 ## Problem
 
@@ -227,7 +226,7 @@ that had changed their meaning: caches that used an empty vector for "not comput
 cores before (median 0.122), and 0.105 to 0.139 after (0.129). Decoding, which did not change, varied as much (0.218 and 0.220). On an idle
 EPYC, five alternating runs of five repetitions each gave a median of 0.078 for both (0.071 to 0.084 before, 0.071 to 0.087 after).
 
-## Decisions in the patch
+## Decisions in the product
 
 - **A proposal holds a change, not a committee.** It then cannot rewrite the table of nodes, firms can read it, and a liar's rival
   proposal costs each node a few hundred bytes.
@@ -243,6 +242,22 @@ EPYC, five alternating runs of five repetitions each gave a median of 0.078 for 
 - **A default status has an empty encoding.** An earlier release's progress ends before the status. So with an `Option` byte, an ack
   had two encodings, and the test that mutates every byte of a signed frame failed.
 - **A committee links to its predecessor.** A separate history would have needed a second argument in every verifier.
+
+- **A final ack is marked, not frozen.** The model signs one final ack. A frozen one would stop reporting releases (G1) and deliveries (R2), which
+  a full or lagging peer needs in order to enter, and a restart would have to find it again. So the statement has a flag that no quorum
+  accepts, and the ordinary acker keeps moving the tips that M6 must cover. A later final ack is only harder to cover, so a peer keeps the first.
+- **An ack of a later epoch replaces its signer's final one.** Only a signer's newest ack is kept and relayed. With `f` silent liars and `f`
+  nodes that have entered, the others would otherwise have neither `q` final acks nor `f+1` later ones. If one such ack is honest, it
+  suffices by itself, as in the rule of `f+1`; if none is, all honest ones are final.
+- **The state has one committee, the latest decided one.** Only acks use the entered epoch. A first plan kept both committees in every
+  component. A node that votes in an epoch cannot decode a later header, so no vote covers one; only a liar's tip can, and the tally skips it.
+- **Decoders follow the log.** The store's writer adds a succession to a list that all tasks share. So the replica knows every epoch that a decoder
+  accepts, and needs no check of its own on each kind of message. A statement of an unknown epoch becomes a request for the succession.
+- **Successions are pulled.** Broadcasting one from every node would cost 100 MB per node at 1,000 nodes. A node that cannot assemble it asks the
+  first peer whose ack is final, which is a near one.
+- **A peer's batch is checked against the window of its own epoch.** With the latest one, a lower limit kept out tips that M6 must cover, and
+  no node could enter. Buffers take each limit's maximum over all epochs.
+- **M10 is part of S4's coverage.** It was first a flag that outlived the recovery, so a node could abstain unnoticed, and `f+1` such nodes blocked every change.
 
 The first random test of M4 delivered ballots uniformly, and passed without the carry-over rule. It detects that mutant now that it
 prefers recent ballots and announces an attempt every third step.

@@ -48,6 +48,10 @@ impl BoundedMessage for EncodedSessionRequest {}
 /// A node decodes it as [`EncodedSessionRequest`], and then checks the inner request.
 impl BoundedMessage for proto::SessionRequest {}
 impl BoundedMessage for proto::SetAbandonedRequest {}
+impl BoundedMessage for proto::GetGovernanceRequest {}
+impl BoundedMessage for proto::GetGovernanceResponse {}
+impl BoundedMessage for proto::SubmitApprovalsRequest {}
+impl BoundedMessage for proto::SubmitApprovalsResponse {}
 impl BoundedMessage for proto::SetAbandonedResponse {}
 impl BoundedMessage for proto::SettleResponse {}
 impl BoundedMessage for proto::SubscribeResponse {}

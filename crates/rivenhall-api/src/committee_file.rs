@@ -15,8 +15,8 @@ use crate::tls::parse_certificates;
 /// A rotation needs two. Each can cost a signature check in every handshake with that firm.
 const MAX_AUTHORITY_COUNT: usize = 8;
 
-/// The contents of `committee.toml`. The committee digest covers the limits and each node's firm
-/// and key. Addresses, regions and certificates can change without it (B6).
+/// The contents of `committee.toml`. The committee digest covers the limits, the governance keys,
+/// and each node's firm and key. Addresses, regions and certificates can change without it (B6).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CommitteeFile {
@@ -33,6 +33,8 @@ pub struct FirmEntry {
     pub name: String,
     /// The firm's certificate authority in PEM format. Several certificates allow a rotation.
     pub ca_certificate: String,
+    /// Verifies the firm's approvals of committee changes.
+    pub governance_key: Option<PublicKey>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -115,7 +117,10 @@ impl CommitteeFile {
             .nodes
             .iter()
             .map(|node| Member { firm: node.firm.clone(), public_key: node.public_key });
-        Ok(Committee::new(members.collect(), self.limits.clone())?)
+        let keys =
+            self.firms.iter().filter_map(|firm| Some((firm.name.clone(), firm.governance_key?)));
+        Ok(Committee::new(members.collect(), self.limits.clone())?
+            .with_governance_keys(keys.collect())?)
     }
 
     pub fn get_node(&self, node: NodeId) -> Option<&NodeEntry> {

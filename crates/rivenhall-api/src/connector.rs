@@ -9,7 +9,7 @@ use std::{io, iter};
 
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
-use rivenhall_protocol::Committee;
+use rivenhall_protocol::SharedCommittee;
 use rustls::{CertificateError, ClientConfig};
 use tokio::time::Instant;
 use tokio_rustls::TlsConnector;
@@ -50,7 +50,7 @@ pub type GrpcClient =
 /// Each connection reads the credentials again, so that a renewal needs no restart.
 #[derive(Clone)]
 pub struct Connector {
-    committee: Arc<Committee>,
+    committee: SharedCommittee,
     firm: String,
     client_name: String,
     profile: Arc<Profile>,
@@ -111,7 +111,7 @@ impl Connector {
         let tls =
             Arc::new(Mutex::new(Credentials { connector: load_tls(&profile, firm)?, file_hash }));
         Ok(Self {
-            committee: Arc::new(committee),
+            committee: SharedCommittee::new(committee.into()),
             firm: firm.name.clone(),
             client_name,
             profile: profile.into(),
@@ -120,7 +120,8 @@ impl Connector {
         })
     }
 
-    pub fn committee(&self) -> &Arc<Committee> {
+    /// That of the committee file, until a client gives it a verified successor.
+    pub fn committee(&self) -> &SharedCommittee {
         &self.committee
     }
 
@@ -154,7 +155,7 @@ impl Connector {
         let digest = self.committee.genesis_digest().to_string().parse().expect("hex is ASCII");
         let client =
             BroadcastServiceClient::with_interceptor(channel, CommitteeMetadata { digest })
-                .max_decoding_message_size(transport::get_max_request_bytes(&self.committee));
+                .max_decoding_message_size(transport::MAX_REQUEST_BYTES);
         Ok((client, monitor))
     }
 

@@ -36,7 +36,8 @@ pub use socket_options::{open_receive_window, set_socket_option};
 pub use status_report::{ArchiveReport, BlockerReport, MemberReport, StatusReport};
 pub use transport::{
     COMMITTEE_DIGEST_KEY, EARLIEST_CURSOR_KEY, MAX_DEPENDENCY_TIMEOUT, MAX_HTTP2_FRAME_BYTES,
-    MAX_SUBJECT_PATTERNS, PROGRESS_REPORTS_KEY, STREAM_WINDOW_BYTES, get_max_request_bytes,
+    MAX_REQUEST_BYTES, MAX_SUBJECT_PATTERNS, PROGRESS_REPORTS_KEY, STREAM_WINDOW_BYTES,
+    get_max_request_bytes,
 };
 
 /// The code generated from `proto/rivenhall/v1`.

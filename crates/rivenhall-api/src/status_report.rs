@@ -23,6 +23,9 @@ pub struct StatusReport {
     pub disk_stalled: bool,
     pub warnings: Vec<String>,
     pub committee_digest: Digest,
+    pub epoch: u64,
+    /// Above `epoch` from a decision until the node has entered that epoch.
+    pub decided_epoch: u64,
     pub committee_size: u32,
     pub quorum: u32,
     pub has_quorum: bool,
@@ -162,6 +165,8 @@ impl StatusReport {
             disk_stalled: status.disk_stalled,
             warnings: status.warnings,
             committee_digest: decode_digest(&status.committee_digest)?,
+            epoch: status.epoch,
+            decided_epoch: status.decided_epoch.max(status.epoch),
             committee_size: status.committee_size,
             quorum: status.quorum,
             has_quorum: status.has_quorum,

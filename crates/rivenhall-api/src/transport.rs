@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rivenhall_protocol::Committee;
+use rivenhall_protocol::{Committee, Limits};
 
 /// The metadata entry in which a client sends its committee's digest, in hex.
 pub const COMMITTEE_DIGEST_KEY: &str = "rivenhall-committee-digest";
@@ -27,8 +27,12 @@ pub const MAX_HTTP2_FRAME_BYTES: u32 = 256 << 10;
 /// The limit on one encoded request, which no response exceeds either. With the default payload
 /// limit it is 4 MiB, the default of gRPC libraries.
 pub fn get_max_request_bytes(committee: &Committee) -> usize {
-    committee.limits().max_payload_bytes + (3 << 20)
+    committee.max_limits().max_payload_bytes + REQUEST_OVERHEAD_BYTES
 }
+
+/// Bounds [`get_max_request_bytes`] in every epoch, for a limit that is set once per connection.
+pub const MAX_REQUEST_BYTES: usize = Limits::MAX_PAYLOAD_BYTES + REQUEST_OVERHEAD_BYTES;
+const REQUEST_OVERHEAD_BYTES: usize = 3 << 20;
 
 /// The metadata entry that marks a status as "this data is deleted". Its value is a cursor token.
 pub const EARLIEST_CURSOR_KEY: &str = "rivenhall-earliest-cursor";

@@ -43,11 +43,14 @@ impl Client {
         let first_node = Mutex::new(connector.endpoints()[0].node).into();
         let client = Self { connector, observed: ObservedCursor::default(), pool, first_node };
         match client.call_any_node(Duration::ZERO, request_availability).await {
-            Err(error) if !error.is_temporary() => Err(error),
-            _ => Ok(client),
+            Err(error) if !error.is_temporary() => return Err(error),
+            Ok((_, status)) if status.decided_epoch > 0 => client.update_committee().await,
+            _ => {}
         }
+        Ok(client)
     }
 
+    /// The latest committee that this client has verified.
     pub fn committee(&self) -> &Arc<Committee> {
         self.connector.committee()
     }
@@ -116,12 +119,16 @@ impl Client {
             }
             result => result?,
         };
-        verify_certificate(
-            &response.certificate,
-            id,
-            &mut CertificateVerifier::new(self.committee()),
-        )
-        .map_err(|cause| Error::new_invalid_response(node, cause))
+        let verify = || async {
+            verify_certificate(
+                &response.certificate,
+                id,
+                &mut CertificateVerifier::new(self.committee()),
+            )
+        };
+        self.verify_with_history(verify)
+            .await
+            .map_err(|cause| Error::new_invalid_response(node, cause))
     }
 
     /// Returns the proof that `node` equivocated, verified against the committee, from the first
@@ -131,7 +138,9 @@ impl Client {
             connection.get_evidence(proto::GetEvidenceRequest { node: node.0.into() }).await
         };
         let (source, response) = self.call_any_node(Duration::MAX, request_evidence).await?;
-        verify_evidence(&response.evidence_json, node, self.committee())
+        let verify = || async { verify_evidence(&response.evidence_json, node, self.committee()) };
+        self.verify_with_history(verify)
+            .await
             .map_err(|cause| Error::new_invalid_response(source, cause))
     }
 
@@ -191,7 +200,7 @@ impl Client {
     }
 
     /// Like [`NodeSelector::call_any_node`], which is repeated once if a slow lookup has made it fail.
-    async fn call_any_node<T, F: Future<Output = Result<Response<T>, Status>>>(
+    pub(crate) async fn call_any_node<T, F: Future<Output = Result<Response<T>, Status>>>(
         &self,
         timeout: Duration,
         call: impl Fn(GrpcClient) -> F,
@@ -221,7 +230,7 @@ fn verify_evidence(
     json: &str,
     node: NodeId,
     committee: &Committee,
-) -> Result<EquivocationProof, Box<dyn std::error::Error>> {
+) -> Result<EquivocationProof, Box<dyn std::error::Error + Send + Sync>> {
     let proof: EquivocationProof = serde_json::from_str(json)?;
     proof.verify(committee)?;
     if proof.node != node {

@@ -22,6 +22,7 @@ mod client;
 mod consumer;
 mod error;
 mod freshness;
+mod governance;
 mod multiplexer;
 mod observed;
 mod outcome;

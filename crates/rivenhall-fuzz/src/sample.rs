@@ -127,6 +127,8 @@ fn list_requests() -> impl Iterator<Item = PeerMessage> {
     let fetch = Fetch::new(FetchKind::Batches, LIAR, Height(5), Height(8));
     let id = RangeId { chain: LIAR, number: 0 };
     let round = CheckRound::default();
+    let proposal = Proposal::new(&COMMITTEE, 1, None);
+    let approvals = vec![proposal.approve(Approver::Node(LIAR), get_key(LIAR))];
     let producer: ProducerName = "payments".parse().expect("the name is valid");
     [
         PeerMessage::Fetch(fetch),
@@ -149,6 +151,7 @@ fn list_requests() -> impl Iterator<Item = PeerMessage> {
         PeerMessage::NumberCheck(NumberCheck::Response { round, numbers: vec![(SessionId(1), 7)] }),
         PeerMessage::LagReport { lag_ms: 300 },
         PeerMessage::DiskCapacity(1 << 30),
+        PeerMessage::Governance(GovernanceMessage::Ballot(Ballot { proposal, approvals }).into()),
         PeerMessage::ReportRequest {
             chain: NodeId(1),
             height: Height(2),

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use rivenhall_api::{CommitteeFileError, FileError};
-use rivenhall_protocol::{InvalidInput, Phase};
+use rivenhall_protocol::{GovernanceError, InvalidInput, Phase};
 use rivenhall_storage::StorageError;
 
 pub(crate) type Result<T, E = NodeError> = std::result::Result<T, E>;
@@ -20,6 +20,8 @@ pub enum NodeError {
     Committee(#[from] CommitteeFileError),
     #[error(transparent)]
     Storage(#[from] StorageError),
+    #[error(transparent)]
+    Governance(#[from] GovernanceError),
     /// A readable file whose content does not fit this node.
     #[error("invalid {parameter} {path}: {reason}")]
     Credential { parameter: &'static str, path: PathBuf, reason: String },

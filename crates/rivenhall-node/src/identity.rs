@@ -93,9 +93,13 @@ fn warn_if_exposed(path: &Path) {
 
 /// Reads the file that `signing_key` names in `node.toml`.
 pub fn load_signing_key(path: &Path) -> Result<SigningKey> {
+    load_key_file("signing_key", path)
+}
+
+pub(crate) fn load_key_file(parameter: &'static str, path: &Path) -> Result<SigningKey> {
     // The error omits the content, which may be most of a secret.
     let seed = FromHex::from_hex(read_text(path)?.trim()).map_err(|_| {
-        NodeError::from_credential("signing_key", path, "expected 64 hexadecimal digits")
+        NodeError::from_credential(parameter, path, "expected 64 hexadecimal digits")
     })?;
     Ok(SigningKey::from_seed(seed))
 }

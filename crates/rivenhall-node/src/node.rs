@@ -83,7 +83,8 @@ impl Node {
         });
         let (identity, (state, writer, store)) =
             recovery.await.map_err(|_| NodeError::Panicked("recovery"))??;
-        let Identity { committee, regions, signing_key, trust } = identity;
+        let Identity { regions, signing_key, trust, .. } = identity;
+        let committee = store.committee().clone();
         let (committee_digest, trust) = (committee.genesis_digest(), SharedTrust::new(trust));
         let ports = Ports::bind(listen, ConnectionLimits::from_process_limit(committee.size())?)?;
         let peer_socket = ports.peer.get_socket().expect("it has just been bound");
@@ -98,6 +99,7 @@ impl Node {
         if let Some(archive) = &start_config.archive {
             start_archiver(archive, &start_config, (&state, &signing_key), &store, &supervisor)?;
         }
+        interceptor.iter().for_each(|it| it.handle_start(&committee));
         let versions = Arc::new(MemberVersions::new(node));
         let transport = TransportConfig {
             committee: committee.clone(),

@@ -19,9 +19,14 @@ mod wire;
 
 pub use crypto::signed::{Hashed, Signed};
 pub use crypto::{Digest, PublicKey, Signature, SigningKey};
+pub use membership::ballot::{Approval, Approver, Ballot, Proposal, VerifiedBallot};
+pub use membership::change::Change;
 pub use membership::committee::{Committee, CommitteeError, Member};
-pub use membership::history::CommitteeHistory;
+pub use membership::error::GovernanceError;
 pub use membership::limits::Limits;
+pub use membership::report::{GovernanceReport, HistoryFile, ProposalFile, ProposalProof};
+pub use membership::shared::SharedCommittee;
+pub use membership::succession::{Acceptance, Justification, Succession, Vote};
 pub use replica::{
     Blocker, BufferUsage, Freshness, MemberDiagnosis, ProducerProgress, Replica, Settings,
     Staleness, StatusView, format_nodes,
@@ -30,7 +35,7 @@ pub use state::copies::{Copies, CopySearch};
 pub use state::logged_ack::{AckStream, LoggedAck, load_ack_proofs};
 pub use state::record::{Delivery, DuplicateRun, HoldChange, Quorum, Record};
 pub use state::redelivery::Redelivery;
-pub use state::{ConfirmedCursor, DurableState, EarlyCursor, RecoveryRecord};
+pub use state::{ConfirmedCursor, DurableState, EarlyCursor, GovernanceRecord, RecoveryRecord};
 pub use types::ack::{Ack, AckProof, AckStatement, ReleaseProof, VerifiedAck};
 pub use types::ack_tips::{AckTips, TipEntry, TipStatus};
 pub use types::batch::{Batch, BatchBuilder, VerifiedBatch};
@@ -71,6 +76,7 @@ pub use types::range::{
     RebuildOutcome, Shard, VerifiedProof, VerifiedRange, compute_correction_quorum,
 };
 pub use types::snapshot::{Skip, Snapshot, SnapshotHeaders};
+pub use types::status_proof::StatusProof;
 pub use types::subject::{SubjectPattern, validate_subject};
 pub use types::submission::{Submission, SubmissionBuilder};
 pub use types::summary::ProducerRun;
@@ -80,6 +86,7 @@ pub use wire::codec::Encoded;
 pub use wire::compact_ack::{AckDecoder, AckEncoder};
 pub use wire::datagram::{Packet, split_block_frame};
 pub use wire::feed::{FeedSelection, Lane, LaneSet, RelayRequest};
+pub use wire::governance_message::GovernanceMessage;
 pub use wire::number_check::{CheckKind, CheckRound, NumberCheck};
 pub use wire::parity::{BlockDecoder, BlockLayout};
 pub use wire::probe::Probe;

@@ -197,7 +197,13 @@ impl Config {
             public_key: create_key(NodeId(index as u16)).public_key(),
         };
         let members = (0..self.node_count).map(create_member).collect();
-        Committee::new(members, self.limits.clone()).expect("the drawn limits are valid")
+        let genesis =
+            Committee::new(members, self.limits.clone()).expect("the drawn limits are valid");
+        let keys = genesis
+            .firm_names()
+            .map(|firm| (firm.into(), create_governance_key(firm).public_key()))
+            .collect();
+        genesis.with_governance_keys(keys).expect("the keys differ")
     }
 
     pub(crate) fn is_faulty(&self, node: NodeId) -> bool {
@@ -207,4 +213,8 @@ impl Config {
 
 pub(crate) fn create_key(node: NodeId) -> SigningKey {
     SigningKey::from_seed(blake3::hash(&node.0.to_le_bytes()).into())
+}
+
+pub(crate) fn create_governance_key(firm: &str) -> SigningKey {
+    SigningKey::from_seed(blake3::hash(firm.as_bytes()).into())
 }

@@ -72,8 +72,10 @@ fn describe_ack(ack: &Ack) -> String {
     let tips = describe_tips(&Vec::from_iter(ack.tips.iter_tips()));
     let delivered = describe_heights(&ack.progress.delivered);
     let released = describe_heights(&ack.progress.released);
+    let (epoch, kind) =
+        (ack.statement.epoch, if ack.statement.is_final { "final ack" } else { "ack" });
     format!(
-        "ack {counter} of {signer}.{incarnation} ({tips}, delivered {delivered}, released {released})"
+        "{kind} {counter} of {signer}.{incarnation} in epoch {epoch} ({tips}, delivered {delivered}, released {released})"
     )
 }
 

@@ -120,14 +120,8 @@ pub(crate) fn open_disk(
 ) -> Result<(DurableState, StoreWriter, StoreReader), StorageError> {
     let (disk, machine) = (Arc::new(disk), &world.machines[index]);
     let is_restored = machine.disk_loss == Some(DiskLoss::Declared);
-    prepare_store(
-        disk.clone(),
-        &world.committee,
-        machine.node,
-        world.random.random(),
-        is_restored,
-    )?;
-    open_store(disk, world.committee.clone(), machine.node, world.config.store_options)
+    prepare_store(disk.clone(), &world.genesis, machine.node, world.random.random(), is_restored)?;
+    open_store(disk, world.genesis.clone(), machine.node, world.config.store_options)
 }
 
 pub(crate) fn start_process(world: &mut World, index: usize) {

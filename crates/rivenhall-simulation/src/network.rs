@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rivenhall_protocol::{
     Encoded, NodeId, Outgoing, PeerFault, PeerMessage, RangeResponse, Record, RecoveryMessage,
-    format_nodes,
+    UnverifiedMessage, format_nodes,
 };
 
 use crate::checks;
@@ -224,7 +224,10 @@ pub(crate) fn decode_frame(world: &mut World, encoded: &Encoded) -> Frame {
     if cache.len() == MAX_DECODED_FRAMES {
         cache.clear();
     }
-    let entry = cache.entry(blake3::hash(&bytes).into());
+    let mut hasher = blake3::Hasher::new();
+    let entry = cache.entry(
+        hasher.update(&world.committee.epoch().to_le_bytes()).update(&bytes).finalize().into(),
+    );
     entry.or_insert_with(|| PeerMessage::decode(bytes, &world.committee)).clone()
 }
 
@@ -305,8 +308,33 @@ pub(crate) fn deliver_frame(world: &mut World, transmission: Transmission) {
     }
 }
 
+/// A frame is decoded once, with the latest committee. The result differs for a receiver that lacks a
+/// succession, and for a governance message.
+fn apply_receiver_epoch(
+    world: &mut World,
+    id: ProcessId,
+    peer: NodeId,
+    message: PeerMessage,
+) -> Frame {
+    let committee = world.get_process(id).reader.committee().clone();
+    if committee.epoch() == world.committee.epoch()
+        && !matches!(message, PeerMessage::Governance(_))
+    {
+        return Ok(message);
+    }
+    let bundle = [UnverifiedMessage::Frame(message.encode().to_frame())];
+    PeerMessage::decode_bundle(bundle, &committee).map(|mut it| it.remove(0)).inspect_err(|fault| {
+        assert!(
+            world.config.is_faulty(peer),
+            "M1: machine {} rejects a frame of node {peer}: {fault}",
+            id.machine
+        );
+    })
+}
+
 fn receive_frame(world: &mut World, id: ProcessId, peer: NodeId, frame: Frame) {
-    let Ok(message) = frame else {
+    let Ok(message) = frame.and_then(|message| apply_receiver_epoch(world, id, peer, message))
+    else {
         world.coverage.count("B6: frame rejected");
         return world.pass_input(id, |replica, _| replica.handle_fault(peer, "frame"));
     };

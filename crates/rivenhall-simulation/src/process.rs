@@ -152,6 +152,8 @@ fn run_step(world: &mut World, id: ProcessId) {
     process.replica.advance(clock);
     let timeout = process.replica.poll_timeout().saturating_sub(clock);
     let last_index = process.replica.durable_state().last_index();
+    let committee = process.replica.durable_state().committee().clone();
+    checks::record_committee(world, &committee);
     let machine = &mut world.machines[id.machine];
     machine.record_times.entry(last_index).or_insert(now + machine.total_clock_offset);
     checks::check_step(world, id);
@@ -223,7 +225,10 @@ fn write_records(world: &mut World, id: ProcessId) {
         world.hasher.update(&record.encode().metadata);
     }
     let is_rare = |record: &Record| {
-        matches!(record, Record::DiskLoss | Record::Recovery(_) | Record::Evidence(_))
+        matches!(
+            record,
+            Record::DiskLoss | Record::Recovery(_) | Record::Evidence(_) | Record::Governance(_)
+        )
     };
     if records.iter().any(|(_, record)| is_rare(record)) {
         faults::schedule_targeted_fault(world, id.machine);

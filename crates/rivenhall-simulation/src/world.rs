@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::SeedableRng;
-use rivenhall_protocol::Committee;
+use rivenhall_protocol::{Committee, SharedCommittee};
 
 use crate::archive::{Archive, create_archives};
 use crate::backlog::build_backlog;
@@ -15,7 +15,7 @@ use crate::checks::{self, History};
 use crate::clients::{self, Producer, Subscriber, Takeover};
 use crate::config::Config;
 use crate::coverage::Coverage;
-use crate::faults::{self, FaultMix};
+use crate::faults::{self, ApprovalRecords, FaultMix};
 use crate::machine::{self, Machine};
 use crate::network::Network;
 use crate::random::Random;
@@ -71,7 +71,10 @@ type Event = Box<dyn FnOnce(&mut World)>;
 
 pub(crate) struct World {
     pub(crate) config: Config,
-    pub(crate) committee: Arc<Committee>,
+    /// The latest one that any replica has.
+    pub(crate) committee: SharedCommittee,
+    pub(crate) genesis: Arc<Committee>,
+    pub(crate) approvals: ApprovalRecords,
     pub(crate) random: Random,
     pub(crate) now: Duration,
     pub(crate) faults_end_at: Duration,
@@ -95,9 +98,10 @@ pub(crate) struct World {
 
 impl World {
     pub(crate) fn new(config: Config, mut random: Random, is_tracing: bool) -> Self {
-        let committee = Arc::new(config.create_committee());
+        let genesis = Arc::new(config.create_committee());
+        let committee = SharedCommittee::new(genesis.clone());
         let create_machine =
-            |node| Machine::new(&committee, node, config.is_faulty(node), &mut random);
+            |node| Machine::new(&genesis, node, config.is_faulty(node), &mut random);
         Self {
             machines: committee.node_ids().map(create_machine).collect(),
             archives: create_archives(&config),
@@ -117,6 +121,8 @@ impl World {
             faults_end_at: config.fault_duration,
             config,
             committee,
+            genesis,
+            approvals: ApprovalRecords::default(),
             random,
         }
     }

@@ -39,7 +39,6 @@ use crate::tail_copies::TailCopies;
 
 pub(crate) struct Recovery<'a> {
     directory: &'a Directory,
-    committee: &'a Committee,
     pub(crate) identity: Identity,
     pub(crate) state: DurableState,
     pub(crate) catalog: Catalog,
@@ -98,7 +97,7 @@ impl<'a> Recovery<'a> {
             .unwrap_or_else(|| DurableState::new(committee.clone(), node));
         catalog.checkpoint_index = state.last_index();
         let synced_index = state.last_index();
-        Ok(Self { directory, committee, identity, state, catalog, replayed_bytes: 0, synced_index })
+        Ok(Self { directory, identity, state, catalog, replayed_bytes: 0, synced_index })
     }
 
     fn is_next_record_deleted(&self) -> bool {
@@ -153,7 +152,7 @@ impl<'a> Recovery<'a> {
         Segment::open(self.directory, self.catalog.active.first_index(), self.identity.salt)
     }
 
-    fn start_scan(&self) -> Result<Scanner<'a>> {
+    fn start_scan(&self) -> Result<Scanner> {
         let segment = self.open_segment()?;
         let name = FileName::Segment(segment.first_index);
         // Case 8. Without the check, an overwritten file would pass for an empty one.
@@ -164,7 +163,7 @@ impl<'a> Recovery<'a> {
             segment.file.write_at([&self.identity.encode_header(name)[..]], 0)?;
             segment.file.sync_data()?;
         }
-        Scanner::new(segment, self.committee)
+        Scanner::new(segment, self.state.committee())
     }
 
     fn recover_sealed_segment(&mut self) -> Result<()> {
@@ -248,8 +247,9 @@ impl<'a> Recovery<'a> {
             let (header, delivery) = if scanner.position.index <= self.state.last_index() {
                 scanner.read_index_entry()?
             } else {
-                let read_patch =
-                    |id| read_patch_file(self.directory, &self.identity.salt, self.committee, id);
+                let read_patch = |id, committee: &Committee| {
+                    read_patch_file(self.directory, &self.identity.salt, committee, id)
+                };
                 let (header, delivery) = scanner.replay_record(&mut self.state, read_patch)?;
                 self.replayed_bytes += header.get_record_bytes();
                 (header, delivery)

@@ -1,5 +1,7 @@
 //! The sequential scan of a segment, which rebuilds its index and replays its records.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use rivenhall_protocol::{BatchId, Committee, DurableState, Encoded, LogIndex, Patch, Record};
 
@@ -7,17 +9,22 @@ use crate::error::{Result, StorageError};
 use crate::index::IndexEntry;
 use crate::segment::{Position, RecordHeader, Segment, SegmentReader};
 
-pub(crate) struct Scanner<'a> {
-    committee: &'a Committee,
+pub(crate) struct Scanner {
+    /// For the records that are not replayed.
+    committee: Arc<Committee>,
     pub(crate) reader: SegmentReader,
     /// The next record; after an error, the one that caused it.
     pub(crate) position: Position,
 }
 
-impl<'a> Scanner<'a> {
-    pub(crate) fn new(segment: Segment, committee: &'a Committee) -> Result<Self> {
+impl Scanner {
+    pub(crate) fn new(segment: Segment, committee: &Arc<Committee>) -> Result<Self> {
         let position = Position::at_segment_start(segment.first_index);
-        Ok(Self { committee, reader: SegmentReader::new(segment)?.with_read_ahead(), position })
+        Ok(Self {
+            committee: committee.clone(),
+            reader: SegmentReader::new(segment)?.with_read_ahead(),
+            position,
+        })
     }
 
     pub(crate) fn is_at_end(&self) -> bool {
@@ -30,7 +37,7 @@ impl<'a> Scanner<'a> {
         let mut entry = IndexEntry::default();
         if !header.has_payload() {
             let encoded = Encoded { metadata, payload: Bytes::new() };
-            entry = decode_record(self.position.index, encoded, self.committee)?.into();
+            entry = decode_record(self.position.index, encoded, &self.committee)?.into();
         }
         self.position.advance(&header);
         Ok((header, entry))
@@ -41,16 +48,16 @@ impl<'a> Scanner<'a> {
     pub(crate) fn replay_record(
         &mut self,
         state: &mut DurableState,
-        read_patch: impl FnOnce(BatchId) -> Result<Option<Patch>>,
+        read_patch: impl FnOnce(BatchId, &Committee) -> Result<Option<Patch>>,
     ) -> Result<(RecordHeader, IndexEntry)> {
         let index = self.position.index;
         let (header, record) = match self.reader.read_record(self.position) {
-            Ok((header, encoded)) => (header, decode_record(index, encoded, self.committee)?),
+            Ok((header, encoded)) => (header, decode_record(index, encoded, state.committee())?),
             Err(error) if error.is_damage() => {
                 let (header, metadata) = self.reader.read_metadata(self.position)?;
                 let Ok(stored) = Record::decode_header(&metadata) else { return Err(error) };
-                let patch =
-                    read_patch((&stored).into())?.filter(|it| *it.batch().header() == stored);
+                let patch = read_patch((&stored).into(), state.committee())?
+                    .filter(|it| *it.batch().header() == stored);
                 (header, Record::Batch(patch.ok_or(error)?.batch().clone()))
             }
             Err(error) => return Err(error),

@@ -5,7 +5,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use rivenhall_protocol::{Batch, Committee, DurableState, LogIndex, NodeId, VerifiedBatch};
+use rivenhall_protocol::{
+    Batch, Committee, DurableState, LogIndex, NodeId, SharedCommittee, VerifiedBatch,
+};
 
 use crate::archive::Archive;
 use crate::cache::Cache;
@@ -130,10 +132,10 @@ pub fn open_store(
         remove_files(&directory, is_copy)?;
     }
     let store = Arc::new(Store {
-        shards: ShardFiles::open(&directory, identity.salt, &committee)?,
+        shards: ShardFiles::open(&directory, identity.salt, state.committee())?,
         log_end: LogEnd::new(mark).into(),
         directory,
-        committee,
+        committee: SharedCommittee::new(state.committee().clone()),
         identity,
         options,
         files,
@@ -158,7 +160,7 @@ pub fn open_store(
     });
     let reader = StoreReader::new(store.clone());
     if !verify_own_batches(&state, &reader)? {
-        return open_store(file_system, store.committee.clone(), node, options);
+        return open_store(file_system, committee, node, options);
     }
     let mut writer = StoreWriter::new(store.clone(), store.open_segment(active_index)?);
     recover_history(&store, &mut state, &mut writer)?;
@@ -168,7 +170,8 @@ pub fn open_store(
 
 pub(crate) struct Store {
     pub(crate) directory: Directory,
-    pub(crate) committee: Arc<Committee>,
+    /// That of the last written record.
+    pub(crate) committee: SharedCommittee,
     pub(crate) identity: Identity,
     pub(crate) options: StoreOptions,
     /// The file system of `directory`.

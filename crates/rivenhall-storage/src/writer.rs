@@ -111,6 +111,7 @@ impl StoreWriter {
                     let reason = format!("the log continues at index {expected}");
                     return Err(StorageError::from_record(index, reason));
                 }
+                writer.store.committee.handle_record(&record);
                 writer.unwritten.push(Entry { index, encoded: record.encode(), record });
             }
             Ok(())

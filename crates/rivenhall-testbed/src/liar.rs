@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     path::{Path, PathBuf},
-    sync::{Arc, Weak},
+    sync::{Arc, OnceLock, Weak},
     time::{Duration, Instant},
 };
 
@@ -14,7 +14,7 @@ use rivenhall_api::{CommitteeFile, load_toml};
 use rivenhall_node::{
     Node, NodeConfig, NodeError, PeerInterceptor, load_signing_key, run_until_stopped,
 };
-use rivenhall_protocol::{Committee, Encoded, InvalidInput, NodeId, PeerMessage};
+use rivenhall_protocol::{Encoded, InvalidInput, NodeId, PeerMessage, SharedCommittee};
 use rivenhall_simulation::liar::{Behavior, Coalition, Liar};
 use serde::Deserialize;
 use tokio::sync::mpsc;
@@ -81,13 +81,14 @@ pub async fn start_liar(config_path: &Path) -> Result<Node, NodeError> {
     let behaviors = behaviors.into_iter().map(|(behavior, start)| (behavior, start.0)).collect();
     let coalition = Coalition { members, behaviors, seed };
     let key = load_signing_key(&config.signing_key)?;
-    let committee = Arc::new(committee);
+    let committee = SharedCommittee::new(committee.into());
     let interceptor = Arc::new(LyingInterceptor {
         clock_origin: Instant::now(),
         liar: Mutex::new(Liar::new(committee.clone(), config.node_id, key, coalition)),
         connections: Mutex::default(),
         decoded_frames: Mutex::default(),
         committee,
+        node_committee: OnceLock::new(),
     });
     tokio::spawn(run_timer(Arc::downgrade(&interceptor)));
     Node::start_with_interceptor(config, Some(interceptor)).await
@@ -98,15 +99,22 @@ struct LyingInterceptor {
     liar: Mutex<Liar>,
     connections: Mutex<BTreeMap<NodeId, mpsc::Sender<Encoded>>>,
     decoded_frames: Mutex<VecDeque<(Encoded, PeerMessage)>>,
-    committee: Arc<Committee>,
+    /// Shared with `liar`.
+    committee: SharedCommittee,
+    node_committee: OnceLock<SharedCommittee>,
 }
 
 impl LyingInterceptor {
+    fn update_committee(&self) {
+        self.node_committee.get().into_iter().for_each(|latest| self.committee.advance_to(latest));
+    }
+
     fn decode_frame(&self, frame: &Encoded) -> Option<PeerMessage> {
         let mut decoded = self.decoded_frames.lock();
         if let Some((_, message)) = decoded.iter().find(|it| it.0.metadata == frame.metadata) {
             return Some(message.clone());
         }
+        self.update_committee();
         let message = PeerMessage::decode(frame.to_frame(), &self.committee).ok()?;
         decoded.push_front((frame.clone(), message.clone()));
         decoded.truncate(DECODED_FRAME_COUNT);
@@ -115,6 +123,7 @@ impl LyingInterceptor {
 
     /// Calls `step` with the current time, and sends the resulting frames.
     fn run_step<T>(&self, step: impl FnOnce(&mut Liar, Duration) -> T) -> T {
+        self.update_committee();
         let mut liar = self.liar.lock();
         let result = step(&mut liar, self.clock_origin.elapsed());
         while let Some((peer, frame)) = liar.poll_frame() {
@@ -127,6 +136,10 @@ impl LyingInterceptor {
 }
 
 impl PeerInterceptor for LyingInterceptor {
+    fn handle_start(&self, committee: &SharedCommittee) {
+        self.node_committee.get_or_init(|| committee.clone());
+    }
+
     fn open_connection(&self, peer: NodeId) -> mpsc::Receiver<Encoded> {
         let (sender, frames) = mpsc::channel(FRAME_QUEUE_LENGTH);
         self.connections.lock().insert(peer, sender);

@@ -1,13 +1,16 @@
 //! Arguments and value parsers that several commands share.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use humantime::Timestamp;
+use rivenhall_api::{CommitteeFile, read_text};
 use rivenhall_client::Client;
 use rivenhall_node::provision::FirmDirectory;
+use rivenhall_protocol::{Committee, HistoryFile};
 
 /// The resolution of timeouts in the client API.
 pub(crate) const MIN_TIMEOUT: Duration = Duration::from_millis(1);
@@ -24,6 +27,28 @@ pub(crate) struct ProfileArgument {
 impl ProfileArgument {
     pub(crate) async fn connect_client(&self) -> Result<Client> {
         Ok(Client::connect(&self.profile).await?)
+    }
+}
+
+#[derive(Args)]
+pub(crate) struct CommitteeArguments {
+    /// The committee file, from a source that you trust
+    #[arg(long, value_name = "FILE")]
+    committee: PathBuf,
+    /// The output of `rivenhall committee export`, from any source; needed once the committee has changed
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+}
+
+impl CommitteeArguments {
+    /// The latest committee that the files prove.
+    pub(crate) fn load_committee(&self) -> Result<Arc<Committee>> {
+        let genesis = Arc::new(CommitteeFile::load_with_committee(&self.committee)?.1);
+        let Some(path) = &self.history else { return Ok(genesis) };
+        let history: HistoryFile = serde_json::from_str(&read_text(path)?).with_context(|| {
+            format!("{} is not a history from `rivenhall committee export`", path.display())
+        })?;
+        history.verify(&genesis).with_context(|| format!("--history {} is invalid", path.display()))
     }
 }
 

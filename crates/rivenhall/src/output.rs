@@ -100,9 +100,26 @@ pub(crate) fn format_table(rows: impl IntoIterator<Item = String>) -> String {
     String::from_utf8_lossy(&writer.into_inner().expect("a Vec accepts any write")).into_owned()
 }
 
+pub(crate) fn format_list(items: impl Iterator<Item: Display>) -> String {
+    items
+        .map(|item| item.to_string())
+        .reduce(|list, item| format!("{list}, {item}"))
+        .unwrap_or("-".to_owned())
+}
+
 fn convert_write_error(error: io::Error) -> anyhow::Error {
     match error.kind() {
         io::ErrorKind::BrokenPipe => OutputClosed.into(),
         _ => anyhow::Error::new(error).context("cannot write to standard output"),
+    }
+}
+
+pub(crate) fn format_epoch(entered_epoch: u64, decided_epoch: u64) -> String {
+    if decided_epoch > entered_epoch {
+        format!(
+            "{entered_epoch}; epoch {decided_epoch} is decided, and waits for the final acks of a quorum"
+        )
+    } else {
+        entered_epoch.to_string()
     }
 }

@@ -18,6 +18,7 @@ impl Fixture {
     /// Two firms with two nodes each, and a client of the first.
     pub(crate) fn new() -> Self {
         let firms = (0..2).map(|index| FirmEntry {
+            governance_key: None,
             name: format!("firm-{index}"),
             ca_certificate: generate_credentials().cert.pem(),
         });

@@ -254,7 +254,9 @@ impl Attempt<'_> {
             Some(Certified(proto::ReceiptBatch { receipts })) if !receipts.is_empty() => {
                 let mut results = self.decode_receipts(&receipts).map_err(to_error)?;
                 if self.shared.options.request_certificates {
-                    results = self.verify_certificates(name, results, receipts).await?;
+                    let verify =
+                        || self.verify_certificates(name, results.clone(), receipts.clone());
+                    results = self.shared.client.verify_with_history(verify).await?;
                 }
                 let observed = &self.shared.client.observed;
                 observed.extend(results.iter().map(|result| result.receipt.id));

@@ -64,7 +64,7 @@ impl Producer {
     pub(crate) fn start(client: Client, options: ProducerOptions) -> Result<Self, Error> {
         options.validate()?;
         let selector = client.create_selector(Role::Producer, options.preferred_node)?;
-        let (committee, firm) = (client.committee().clone(), client.firm().to_owned());
+        let (committee, firm) = (client.connector.committee().clone(), client.firm().to_owned());
         let client_name = client.connector.client_name();
         let window =
             Mutex::new(Window::new(committee, firm, client_name, &options, get_unix_time()));
@@ -79,6 +79,11 @@ impl Producer {
     ///
     /// Cancel-safe: a message is queued only if this future completes.
     pub async fn publish(&self, publication: Publication) -> PendingOutcome {
+        let client = &self.shared.client;
+        // A new epoch may have raised the limit.
+        if publication.payload.len() > client.committee().limits().max_payload_bytes {
+            client.update_committee().await;
+        }
         let mut size_bytes = publication.estimate_size_bytes();
         loop {
             let permit = self.acquire_capacity(size_bytes).await;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::{RngExt, rand_core::UnwrapErr, rngs::SysRng};
 use rivenhall_api::{encode_cursor, proto};
-use rivenhall_protocol::{Committee, Cursor, Digest, Message, MessageId, ProducerName};
+use rivenhall_protocol::{Cursor, Digest, Message, MessageId, ProducerName, SharedCommittee};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::congestion::CongestionWindow;
@@ -29,7 +29,7 @@ const NAME_RENEWAL_AGE: Duration = Duration::from_mins(2);
 const NAME_OVERDUE_AGE: Duration = Duration::from_mins(5);
 
 pub(super) struct Window {
-    committee: Arc<Committee>,
+    committee: SharedCommittee,
     firm: String,
     /// The owner in generated names.
     client_name: String,
@@ -71,7 +71,7 @@ struct Entry {
 
 impl Window {
     pub(super) fn new(
-        committee: Arc<Committee>,
+        committee: SharedCommittee,
         firm: String,
         client_name: &str,
         options: &ProducerOptions,

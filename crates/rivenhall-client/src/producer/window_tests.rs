@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use rivenhall_protocol::{Limits, Member, Receipt, SigningKey};
+use rivenhall_protocol::{Committee, Limits, Member, Receipt, SigningKey};
 use tokio::sync::Semaphore;
 
 use super::*;
@@ -15,7 +15,13 @@ fn create_window(options: &ProducerOptions) -> Window {
         public_key: SigningKey::from_seed([index; 32]).public_key(),
     };
     let committee = Committee::new((0..4).map(create_member).collect(), Limits::default());
-    Window::new(Arc::new(committee.unwrap()), "firm-0".into(), "app", options, Duration::ZERO)
+    Window::new(
+        SharedCommittee::new(committee.unwrap().into()),
+        "firm-0".into(),
+        "app",
+        options,
+        Duration::ZERO,
+    )
 }
 
 fn push_payload(window: &mut Window, payload: Vec<u8>, unix_time: Duration) -> PendingOutcome {

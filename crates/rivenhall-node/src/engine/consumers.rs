@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use rivenhall_protocol::{
-    CommitId, ConsumerError, ConsumerName, ConsumerState, Cursor, Holder, InvalidInput, NodeId,
-    ReleaseBlocker, Replica, SettlementError,
+    CommitId, ConsumerError, ConsumerName, ConsumerState, Cursor, GovernanceError, Holder,
+    InvalidInput, NodeId, ReleaseBlocker, Replica, SettlementError, VerifiedBallot,
 };
 use tokio::sync::oneshot;
 
@@ -19,6 +19,11 @@ pub(super) enum ConsumerRequest {
     OverrideSettlement(Cursor, oneshot::Sender<Result<(), SettlementError>>),
     HasDeletedUnreleased(NodeId, oneshot::Sender<bool>),
     List(oneshot::Sender<ConsumerList>),
+    SubmitBallots {
+        ballots: Vec<VerifiedBallot>,
+        is_partial: bool,
+        reply: oneshot::Sender<Result<(), GovernanceError>>,
+    },
 }
 
 pub(crate) struct ConsumerList {
@@ -63,6 +68,18 @@ impl EngineHandle {
         self.call_engine(|reply| Request::Consumer(create_request(reply))).await
     }
 
+    /// Returns once the approvals are durable.
+    pub(crate) async fn submit_ballots(
+        &self,
+        ballots: Vec<VerifiedBallot>,
+        is_partial: bool,
+    ) -> Result<Result<(), GovernanceError>, EngineStopped> {
+        self.call_engine(|reply| {
+            Request::Consumer(ConsumerRequest::SubmitBallots { ballots, is_partial, reply })
+        })
+        .await
+    }
+
     pub(crate) async fn has_deleted_unreleased(&self, peer: NodeId) -> Result<bool, EngineStopped> {
         let create_request = |reply| ConsumerRequest::HasDeletedUnreleased(peer, reply);
         self.call_engine(|reply| Request::Consumer(create_request(reply))).await
@@ -98,6 +115,9 @@ impl PendingCommits {
             }
             ConsumerRequest::HasDeletedUnreleased(peer, reply) => {
                 let _ = reply.send(replica.status_view().has_deleted_unreleased(peer));
+            }
+            ConsumerRequest::SubmitBallots { ballots, is_partial, reply } => {
+                self.start_commit(reply, |id| replica.submit_ballots(id, &ballots, is_partial));
             }
             ConsumerRequest::List(reply) => {
                 let state = replica.durable_state();

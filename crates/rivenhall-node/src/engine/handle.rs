@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rivenhall_protocol::{
-    DisseminationStatus, Evidence, MemberDiagnosis, NodeId, ProducerName, ProducerProgress,
-    RefusalReason, Replica, SessionEvent, SessionId, Staleness, Status, Submission,
+    DisseminationStatus, Evidence, GovernanceReport, MemberDiagnosis, NodeId, ProducerName,
+    ProducerProgress, RefusalReason, Replica, SessionEvent, SessionId, Staleness, Status,
+    Submission,
 };
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::Instant;
@@ -213,6 +214,10 @@ impl EngineHandle {
         &self,
     ) -> Result<DisseminationStatus, EngineStopped> {
         self.inspect_replica(|replica| replica.status_view().get_dissemination_status()).await
+    }
+
+    pub(crate) async fn get_governance_report(&self) -> Result<GovernanceReport, EngineStopped> {
+        self.inspect_replica(|replica| replica.status_view().get_governance_report()).await
     }
 
     pub(crate) async fn diagnose_members(&self) -> Result<Vec<MemberDiagnosis>, EngineStopped> {

@@ -75,13 +75,16 @@ impl Caller {
         let ClientEntry { publish, subscribe, consumers, admin, .. } = &self.permissions;
         let (is_allowed, key) = match method {
             // These disclose nothing about any message, and clients need the status for failover.
-            Method::GetStatus | Method::GetEvidence | Method::GetProducer => return Ok(()),
+            Method::GetStatus
+            | Method::GetEvidence
+            | Method::GetProducer
+            | Method::GetGovernance => return Ok(()),
             Method::Publish | Method::PublishSessions => (!publish.is_empty(), "publish"),
             Method::Subscribe => (!subscribe.is_empty(), "subscribe"),
             Method::GetCertificate => (!subscribe.is_empty() || !publish.is_empty(), "subscribe"),
             Method::CommitCursor => (!consumers.is_empty(), "consumers"),
             Method::ListConsumers => (!consumers.is_empty() || *admin, "consumers"),
-            Method::SetAbandoned | Method::Settle => (*admin, "admin"),
+            Method::SetAbandoned | Method::Settle | Method::SubmitApprovals => (*admin, "admin"),
         };
         self.require_permission(is_allowed, key, format_args!("call {method:?}"))
     }

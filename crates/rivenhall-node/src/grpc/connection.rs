@@ -15,6 +15,7 @@ use futures::{FutureExt, StreamExt};
 use h2::{Ping, PingPong, RecvStream};
 use parking_lot::Mutex;
 use rivenhall_api::{InputMonitor, MAX_HTTP2_FRAME_BYTES, STREAM_WINDOW_BYTES};
+use rivenhall_protocol::SharedCommittee;
 use rustls::pki_types::CertificateDer;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -72,7 +73,7 @@ pub(super) struct ConnectionServer {
     scheduler: Arc<Scheduler>,
     /// For public-key operations, of which one takes as long as a group of other turns.
     authentication_scheduler: Arc<Scheduler>,
-    max_request_bytes: usize,
+    committee: SharedCommittee,
     supervisor: Supervisor,
     log_limiter: Mutex<LogLimiter>,
     large_frame_permits: Semaphore,
@@ -86,7 +87,7 @@ impl ConnectionServer {
         extra_runtimes: Vec<Handle>,
         supervisor: Supervisor,
         max_connections: usize,
-        max_request_bytes: usize,
+        committee: SharedCommittee,
     ) -> Arc<Self> {
         let mut http2 = h2::server::Builder::new();
         http2
@@ -104,7 +105,7 @@ impl ConnectionServer {
             quotas: NodeQuotas::new(max_connections),
             scheduler,
             authentication_scheduler,
-            max_request_bytes,
+            committee,
             supervisor,
             log_limiter: Mutex::default(),
             large_frame_permits: Semaphore::new(MAX_LARGE_FRAME_CONNECTIONS),
@@ -234,7 +235,7 @@ impl ConnectionServer {
         let (head, body) = request.into_parts();
         let account = responder.client.unread_bytes.open_subaccount();
         let task = responder.task.clone();
-        let max_bytes = select_request_limit(head.uri.path(), self.max_request_bytes);
+        let max_bytes = select_request_limit(head.uri.path(), &self.committee);
         let (requests, reader) = RequestReceiver::new(body, account, task.clone(), max_bytes);
         let handler = (self.handler)(Call { head, requests, responder });
         let call = task.run_on_assigned_thread(handler).map(|()| drop(charge));
@@ -338,9 +339,11 @@ mod tests {
             call.responder.reject_call(Status::unimplemented("admitted"));
             Box::pin(async {})
         });
-        let server = ConnectionServer::new(trust, handler, Vec::new(), supervisor, max_count, 1024);
-        tokio::spawn(server.accept_clients(ClientListener::new(listener, None).unwrap()));
         let connector = Connector::load(layout.node_profile_path(node)).unwrap();
+        let committee = connector.committee().clone();
+        let server =
+            ConnectionServer::new(trust, handler, Vec::new(), supervisor, max_count, committee);
+        tokio::spawn(server.accept_clients(ClientListener::new(listener, None).unwrap()));
         let connect_and_call = async || {
             let mut client = connector.connect(&endpoint).await.unwrap();
             (client.get_status(GetStatusRequest::default()).await.unwrap_err(), client)

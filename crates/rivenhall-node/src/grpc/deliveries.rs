@@ -2,11 +2,12 @@
 //! `batch_encoding` then encodes them in the form that it has asked for.
 
 use std::ops::ControlFlow;
-use std::sync::Arc;
 
 use prost::Message as _;
 use rivenhall_api::proto::SubscribeResponse;
-use rivenhall_protocol::{Committee, MessageId, NodeId, RawMessage, Sequence, SubjectPattern};
+use rivenhall_protocol::{
+    MessageId, NodeId, RawMessage, Sequence, SharedCommittee, SubjectPattern,
+};
 use rivenhall_storage::DeliveredBatch;
 
 use super::batch_encoding::{Format, SelectedBatch, SelectedMessages};
@@ -21,7 +22,7 @@ const MAX_COMPARED_BYTES: usize = 4 << 20;
 
 /// What a subscriber has asked to see.
 pub(super) struct View {
-    pub(super) committee: Arc<Committee>,
+    pub(super) committee: SharedCommittee,
     pub(super) patterns: Vec<SubjectPattern>,
     pub(super) format: Format,
 }

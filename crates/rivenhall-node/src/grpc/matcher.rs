@@ -258,7 +258,8 @@ mod tests {
     fn subscriptions_near_each_other_share_one_scan_that_starts_before_all_of_them() {
         let keys = [1, 2, 3, 4].map(|seed| SigningKey::from_seed([seed; 32]).public_key());
         let members = keys.map(|public_key| Member { firm: "firm".into(), public_key });
-        let committee = Committee::new(members.into(), Default::default()).unwrap().into();
+        let committee = Committee::new(members.into(), Default::default()).unwrap();
+        let committee = rivenhall_protocol::SharedCommittee::new(committee.into());
         let patterns = vec![">".parse().unwrap()];
         let view = Arc::new(View { committee, patterns, format: Default::default() });
         let create_cursor = |first: u64, second: u64| -> Cursor {

@@ -16,6 +16,7 @@ mod deliveries;
 mod dispatcher;
 mod filter_budget;
 mod frame;
+mod governance;
 mod handshake;
 mod health;
 mod lag_probe;
@@ -44,7 +45,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use rivenhall_api::proto::broadcast_service_server::BroadcastServiceServer;
-use rivenhall_api::{get_max_request_bytes, proto};
+use rivenhall_api::{MAX_REQUEST_BYTES, proto};
 use tokio::runtime::Handle;
 use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
@@ -96,7 +97,7 @@ pub(crate) async fn serve(
         dispatcher,
         supervisor: supervisor.clone(),
     };
-    let max_request_bytes = get_max_request_bytes(&service.committee);
+    let committee = service.committee.clone();
     let routes = create_routes(service.clone()).add_service(health).prepare();
     let router = Arc::new(Router { service, routes });
     let handler = Box::new(move |call| router.clone().serve_call(call).boxed());
@@ -107,14 +108,13 @@ pub(crate) async fn serve(
         extra_runtimes,
         supervisor,
         max_connections,
-        max_request_bytes,
+        committee,
     );
     server.accept_clients(listener).await;
 }
 
 fn create_routes(service: NodeService) -> Routes {
-    let max_request_bytes = get_max_request_bytes(&service.committee);
-    let server = BroadcastServiceServer::new(service).max_decoding_message_size(max_request_bytes);
+    let server = BroadcastServiceServer::new(service).max_decoding_message_size(MAX_REQUEST_BYTES);
     let configure_reflection = || {
         tonic_reflection::server::Builder::configure()
             .register_encoded_file_descriptor_set(proto::FILE_DESCRIPTOR_SET)

@@ -429,6 +429,7 @@ fn encode_refusal(refusal: Refusal) -> proto::Refusal {
         }
         RefusalReason::Equivocated => (Code::Equivocated, Some(NO_QUORUM_RETRY_DELAY_MS)),
         RefusalReason::LimitReached(_) => (Code::LimitReached, Some(LIMIT_RETRY_DELAY_MS)),
+        RefusalReason::PayloadTooLarge { .. } => (Code::InvalidInput, None),
         RefusalReason::SequenceGap => (Code::SequenceGap, None),
         RefusalReason::SequenceConflict { .. } => (Code::SequenceConflict, None),
         RefusalReason::TooOldToCompare { .. } => (Code::TooOldToCompare, None),

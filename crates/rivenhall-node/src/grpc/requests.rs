@@ -41,6 +41,9 @@ pub(super) struct RequestReceiver {
     flow_control: FlowControl,
 }
 
+/// Returns the limit on one request in bytes, which a new epoch can raise while a stream is open.
+pub(super) type RequestLimit = Box<dyn Fn() -> usize + Send + Sync>;
+
 impl RequestReceiver {
     /// Also returns the future that fills the queue. It must run in the connection's task, so that
     /// no data waits inside HTTP/2 for another task to be scheduled.
@@ -48,13 +51,13 @@ impl RequestReceiver {
         mut body: RecvStream,
         account: Account,
         task: Arc<Task>,
-        max_request_bytes: usize,
+        get_max_request_bytes: RequestLimit,
     ) -> (Self, impl Future<Output = ()>) {
         // Bounded by `account`: each request holds a charge, and an error is the last entry.
         let (sender, queue) = mpsc::unbounded_channel();
         let receiver = Self { queue, flow_control: body.flow_control().clone() };
         let mut reader =
-            FrameReader { body, chunk: Bytes::new(), account, task, max_request_bytes };
+            FrameReader { body, chunk: Bytes::new(), account, task, get_max_request_bytes };
         let fill_queue = async move {
             let forward_requests = async {
                 while let Some(result) = reader.read_request().await.transpose() {
@@ -97,7 +100,7 @@ struct FrameReader {
     chunk: Bytes,
     account: Account,
     task: Arc<Task>,
-    max_request_bytes: usize,
+    get_max_request_bytes: RequestLimit,
 }
 
 impl FrameReader {
@@ -134,10 +137,10 @@ impl FrameReader {
             return Err(Status::unimplemented("the request is compressed; turn compression off"));
         }
         let size_bytes = prefix.get_u32() as usize;
-        if size_bytes > self.max_request_bytes {
+        if size_bytes > (self.get_max_request_bytes)() {
             return Err(Status::out_of_range(format!(
                 "the request has {size_bytes} bytes; the limit is {}, so send a smaller request",
-                self.max_request_bytes
+                (self.get_max_request_bytes)()
             )));
         }
         Ok(size_bytes)

@@ -9,8 +9,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use http_body_util::{BodyExt, Full, StreamBody};
 use rivenhall_api::proto::Method;
 use rivenhall_api::proto::broadcast_service_server::SERVICE_NAME;
-use rivenhall_api::{COMMITTEE_DIGEST_KEY, PROGRESS_REPORTS_KEY};
-use rivenhall_protocol::InvalidInput;
+use rivenhall_api::{COMMITTEE_DIGEST_KEY, PROGRESS_REPORTS_KEY, get_max_request_bytes};
+use rivenhall_protocol::{InvalidInput, SharedCommittee};
 use tonic::body::Body;
 use tonic::codegen::Service;
 use tonic::codegen::http::request::Parts;
@@ -22,7 +22,7 @@ use super::authorization::Caller;
 use super::certificates::send_certificate;
 use super::frame::Frame;
 use super::publish::{PublishContext, PublishStream};
-use super::requests::RequestReceiver;
+use super::requests::{RequestLimit, RequestReceiver};
 use super::responses::{Reservation, Responder, ResponseSender};
 use super::service::NodeService;
 use super::session_requests::RequestSource;
@@ -41,8 +41,11 @@ const MAX_AUXILIARY_REQUEST_BYTES: usize = 1 << 10;
 const REFLECTION_STREAM_BYTES: usize = 128 << 10;
 
 /// Returns the limit on one request of a call to `path`.
-pub(super) fn select_request_limit(path: &str, max_request_bytes: usize) -> usize {
-    parse_method_name(path).map_or(MAX_AUXILIARY_REQUEST_BYTES, |_| max_request_bytes)
+pub(super) fn select_request_limit(path: &str, committee: &SharedCommittee) -> RequestLimit {
+    let committee = parse_method_name(path).map(|_| committee.clone());
+    Box::new(move || {
+        committee.as_ref().map_or(MAX_AUXILIARY_REQUEST_BYTES, |it| get_max_request_bytes(it))
+    })
 }
 
 /// `None` for a path outside the broadcast service.
@@ -189,7 +192,10 @@ impl Router {
         let request = requests.receive_only_request().await?;
         let reservation = match method {
             // These wait for the disk, and their responses are empty.
-            Method::CommitCursor | Method::SetAbandoned | Method::Settle => None,
+            Method::CommitCursor
+            | Method::SetAbandoned
+            | Method::Settle
+            | Method::SubmitApprovals => None,
             // Every producer of a slow node asks for the status, and fails over if that is slow too.
             Method::GetStatus => Some(
                 sender.reserve_bytes(self.service.committee.size() * STATUS_BYTES_PER_NODE).await,

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use rivenhall_api::proto::broadcast_service_server::BroadcastService;
 use rivenhall_api::{decode_cursor, proto};
 use rivenhall_protocol::{
-    Committee, Cursor, EquivocationProof, InvalidInput, MessageId, NodeId, Phase, ProducerName,
-    ProducerProgress,
+    Cursor, EquivocationProof, InvalidInput, MessageId, NodeId, Phase, ProducerName,
+    ProducerProgress, SharedCommittee,
 };
 use rivenhall_storage::StoreReader;
 use tokio::time::timeout;
@@ -16,7 +16,7 @@ use tonic::{Request, Response, Status};
 use super::admission::Admission;
 use super::authorization::Caller;
 use super::dispatcher::Dispatcher;
-use super::{TARGET_RESPONSE_BYTES, consumers, retention};
+use super::{TARGET_RESPONSE_BYTES, consumers, governance, retention};
 use crate::engine::{EngineHandle, EngineStopped};
 use crate::monitor::Monitor;
 use crate::supervisor::Supervisor;
@@ -29,7 +29,7 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(900);
 
 #[derive(Clone)]
 pub(super) struct NodeService {
-    pub(super) committee: Arc<Committee>,
+    pub(super) committee: SharedCommittee,
     pub(super) node: NodeId,
     pub(super) engine: EngineHandle,
     pub(super) store: StoreReader,
@@ -42,7 +42,7 @@ pub(super) struct NodeService {
 impl NodeService {
     /// What a call reserves before it builds a response of unknown size.
     pub(super) fn get_max_response_bytes(&self) -> usize {
-        TARGET_RESPONSE_BYTES + self.committee.limits().max_payload_bytes
+        TARGET_RESPONSE_BYTES + self.committee.max_limits().max_payload_bytes
     }
 
     /// S2: until it is active, the node may lack what it delivered before it lost its disk.
@@ -144,6 +144,21 @@ impl BroadcastService for NodeService {
         let client = &Caller::from_extensions(request.extensions()).name;
         tracing::warn!(%client, "an operator has settled this node's recovery");
         Ok(Response::new(proto::SettleResponse {}))
+    }
+
+    async fn get_governance(
+        &self,
+        request: Request<proto::GetGovernanceRequest>,
+    ) -> Result<Response<proto::GetGovernanceResponse>, Status> {
+        governance::get_governance(self, request.into_inner()).await.map(Response::new)
+    }
+
+    async fn submit_approvals(
+        &self,
+        request: Request<proto::SubmitApprovalsRequest>,
+    ) -> Result<Response<proto::SubmitApprovalsResponse>, Status> {
+        let caller = Caller::from_extensions(request.extensions());
+        governance::submit_approvals(self, &caller, request.into_inner()).await.map(Response::new)
     }
 
     async fn get_status(

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 use rivenhall_api::StatusReport;
-use rivenhall_protocol::{Committee, DisseminationStatus, NodeId};
+use rivenhall_protocol::{DisseminationStatus, NodeId, SharedCommittee};
 use rivenhall_storage::StoreReader;
 use serde::Serialize;
 use tokio::sync::watch;
@@ -36,7 +36,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// The parts of a node that the monitor and the client API read.
 #[derive(Clone)]
 pub(crate) struct NodeContext {
-    pub(crate) committee: Arc<Committee>,
+    pub(crate) committee: SharedCommittee,
     pub(crate) node: NodeId,
     /// Indexed by node.
     pub(crate) regions: Vec<String>,

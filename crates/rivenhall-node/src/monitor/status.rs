@@ -3,9 +3,10 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
+use bytesize::ByteSize;
 use rivenhall_api::{encode_cursor, get_max_request_bytes, proto};
 use rivenhall_protocol::{
-    Blocker, Holder, LimitKind, MemberStatus, RefusalReason, RetentionStatus, Staleness,
+    Blocker, Committee, Holder, LimitKind, MemberStatus, RefusalReason, RetentionStatus, Staleness,
 };
 use tokio::time::timeout;
 
@@ -56,6 +57,7 @@ impl Monitor {
             .iter()
             .map(ToString::to_string)
             .chain(versions.describe_mismatch(committee))
+            .chain(describe_small_budget(committee, status.retention.disk.budget_bytes))
             .chain(self.describe_pending_restart());
         Ok(proto::GetStatusResponse {
             firm: committee.firm_name(*node).to_owned(),
@@ -66,6 +68,7 @@ impl Monitor {
             quorum_slack: available_count as i32 - committee.quorum() as i32,
             warnings: warnings.chain(list_expiry_warnings(trust)).collect(),
             has_quorum: status.has_quorum,
+            epoch: status.epoch,
             connected_peers,
             equivocating_nodes: list_nodes(|member| member.has_equivocated),
             store_size_bytes: store.get_size_bytes(),
@@ -107,8 +110,9 @@ impl Monitor {
         staleness: Option<Staleness>,
         lag: Option<Duration>,
     ) -> proto::GetStatusResponse {
-        let NodeContext { node, store, .. } = &self.context;
+        let NodeContext { committee, node, store, .. } = &self.context;
         proto::GetStatusResponse {
+            decided_epoch: committee.epoch(),
             node: node.0.into(),
             ready: readiness.is_ready(),
             not_ready_reason: if readiness.is_ready() {
@@ -206,6 +210,17 @@ fn find_lasting_blocker<'a>(
     let is_lasting = health.blocked_duration >= STALL_THRESHOLD
         && health.diagnosis.next_height > member.delivered_height;
     health.diagnosis.blocker.as_ref().filter(|_| is_lasting)
+}
+
+/// A start checks the budget against the committee file, whose limits a later epoch may have raised.
+fn describe_small_budget(committee: &Committee, budget_bytes: u64) -> Option<String> {
+    let (epoch, min_bytes) = (committee.epoch(), committee.get_min_valid_budget_bytes());
+    (epoch > 0 && budget_bytes < min_bytes).then(|| {
+        format!(
+            "the committee of epoch {epoch} needs a storage.disk_budget of at least {}",
+            ByteSize(min_bytes)
+        )
+    })
 }
 
 fn round_to_seconds(duration: Duration) -> u64 {

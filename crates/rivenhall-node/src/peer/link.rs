@@ -105,7 +105,7 @@ impl Link {
     fn new(transport: Arc<Transport>, peer: NodeId) -> Self {
         // A batch of the largest size can arrive while any frame waits for the engine.
         let committee = &transport.config.committee;
-        let share_bytes = committee.max_frame_bytes() + committee.limits().max_batch_bytes;
+        let share_bytes = committee.max_frame_bytes() + committee.max_limits().max_batch_bytes;
         let byte_share = Arc::new(Semaphore::new(share_bytes));
         Self {
             transport,

@@ -26,7 +26,7 @@ mod writer;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rivenhall_protocol::{Committee, NodeId, PeerMessage};
+use rivenhall_protocol::{NodeId, PeerMessage, SharedCommittee};
 use rivenhall_storage::StoreReader;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Duration, Instant};
@@ -88,7 +88,7 @@ pub(crate) struct ReceivedMessage {
 }
 
 pub(crate) struct TransportConfig {
-    pub(crate) committee: Arc<Committee>,
+    pub(crate) committee: SharedCommittee,
     pub(crate) node: NodeId,
     /// By node, whether it is in another region.
     pub(crate) is_remote: Vec<bool>,

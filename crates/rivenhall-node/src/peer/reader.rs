@@ -64,8 +64,8 @@ async fn read_frame(
     byte_share: &Arc<Semaphore>,
 ) -> Result<Frame, ConnectionError> {
     let record_input = || connection.heartbeat.lock().record_input();
-    let max_frame_bytes = connection.transport.config.committee.max_frame_bytes();
-    let header = read_header(stream, max_frame_bytes).await?;
+    let committee = &connection.transport.config.committee;
+    let header = read_header(stream, committee.max_frame_bytes()).await?;
     record_input();
     if let FrameHeader::Padding { size_bytes } = header {
         tokio::io::copy(&mut stream.take(size_bytes.into()), &mut tokio::io::sink()).await?;
@@ -74,7 +74,9 @@ async fn read_frame(
     else {
         return Ok(Frame::Heartbeat(header));
     };
-    let acquisition = byte_share.clone().acquire_many_owned(size_bytes);
+    // The share is older than any raised limit, and always holds a frame of epoch 0.
+    let permit_count = size_bytes.min(committee.genesis().max_frame_bytes() as u32);
+    let acquisition = byte_share.clone().acquire_many_owned(permit_count);
     let byte_permit = wait_for_engine(connection, acquisition).await?;
     let mut reported_at = Instant::now();
     let record_progress = || {

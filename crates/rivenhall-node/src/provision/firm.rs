@@ -4,14 +4,16 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use rivenhall_api::{FileError, FirmEntry, NodeEndpoint, NodeEntry, Profile, load_toml, read_text};
-use rivenhall_protocol::{InvalidInput, Member, NodeId, SigningKey};
+use rivenhall_api::{
+    CommitteeFile, FileError, FirmEntry, NodeEndpoint, NodeEntry, Profile, load_toml, read_text,
+};
+use rivenhall_protocol::{Committee, InvalidInput, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::authority::FirmAuthority;
 use super::files::{
     PRIVATE_MODE, PUBLIC_MODE, create_empty_directory, create_private_directory,
-    get_credential_paths, write_credentials, write_file, write_toml,
+    generate_signing_key, get_credential_paths, write_credentials, write_file, write_toml,
 };
 use super::member::MemberFile;
 use super::plan::NodePlan;
@@ -22,6 +24,7 @@ use crate::permissions::{ClientEntry, ClientName, ClientsFile};
 const MEMBER_FILE: &str = "member.toml";
 const CLIENTS_FILE: &str = "clients.toml";
 const ENDPOINTS_FILE: &str = "endpoints.toml";
+const SIGNING_KEY_FILE: &str = "signing.key";
 const AUTHORITY_STEM: &str = "ca";
 
 /// From the directory of a node or a client.
@@ -49,7 +52,11 @@ impl FirmDirectory {
         Member::validate_firm_name(name)?;
         create_empty_directory(path)?;
         let directory = Self::open(path)?;
-        let firm = FirmEntry { name: name.to_owned(), ca_certificate: String::new() };
+        let firm = FirmEntry {
+            name: name.to_owned(),
+            ca_certificate: String::new(),
+            governance_key: None,
+        };
         directory.add_authority(MemberFile { firm, nodes: Vec::new() })?;
         write_toml(&directory.clients_path(), &ClientsFile::new(), PRIVATE_MODE)?;
         let endpoints = EndpointsFile { committee, endpoints: Vec::new() };
@@ -81,7 +88,7 @@ impl FirmDirectory {
     ) -> Result<PathBuf> {
         let config =
             create_node_config(node, plan, Path::new(".."), storage, ProtocolConfig::default());
-        self.write_node(&self.path.join(format!("node-{node}")), plan, &config)
+        self.write_node(&self.get_node_directory(node), plan, &config)
     }
 
     pub(super) fn write_node(
@@ -98,14 +105,10 @@ impl FirmDirectory {
         }
         let credentials = self.load_authority()?.issue_node_credentials(id, plan.expires_at)?;
         let EndpointsFile { committee, mut endpoints } = self.load_endpoints()?;
-        let (seed, config_path): ([u8; 32], _) = (rand::random(), directory.join("node.toml"));
+        let config_path = directory.join("node.toml");
         create_empty_directory(directory)?;
         write_toml(&config_path, config, PRIVATE_MODE)?;
-        write_file(
-            &directory.join(&config.signing_key),
-            &(hex::encode(seed) + "\n"),
-            PRIVATE_MODE,
-        )?;
+        let key = generate_signing_key(&directory.join(&config.signing_key))?;
         write_credentials(&get_credential_paths(directory.join("node")), &credentials)?;
 
         endpoints.retain(|endpoint| endpoint.node != id);
@@ -117,7 +120,7 @@ impl FirmDirectory {
             firm: plan.firm.clone(),
             region: plan.region.clone(),
             peer_address: plan.peer_address.clone(),
-            public_key: SigningKey::from_seed(seed).public_key(),
+            public_key: key.public_key(),
         });
         self.save_member(&member)?;
         Ok(config_path)
@@ -223,6 +226,22 @@ impl FirmDirectory {
         MemberFile::load(self.member_path())
     }
 
+    pub(super) fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub(super) fn load_genesis(&self) -> Result<Committee> {
+        Ok(CommitteeFile::load_with_committee(self.path.join(self.load_endpoints()?.committee))?.1)
+    }
+
+    pub(super) fn get_signing_key_path(&self, node: NodeId) -> PathBuf {
+        self.get_node_directory(node).join(SIGNING_KEY_FILE)
+    }
+
+    fn get_node_directory(&self, node: NodeId) -> PathBuf {
+        self.path.join(format!("node-{node}"))
+    }
+
     fn add_authority(&self, mut member: MemberFile) -> Result<()> {
         let authority = FirmAuthority::generate(&member.firm.name)?;
         member.firm.ca_certificate += &authority.export_certificate();
@@ -233,7 +252,7 @@ impl FirmDirectory {
         write_file(&self.get_authority_paths().key, &authority.export_key(), PRIVATE_MODE)
     }
 
-    fn save_member(&self, member: &MemberFile) -> Result<()> {
+    pub(super) fn save_member(&self, member: &MemberFile) -> Result<()> {
         write_toml(&self.member_path(), member, PUBLIC_MODE)?;
         write_file(
             &self.get_authority_paths().certificate,
@@ -288,7 +307,7 @@ pub(super) fn create_node_config(
         node_id,
         committee: RELATIVE_COMMITTEE_PATH.into(),
         clients: firm_directory.join(CLIENTS_FILE),
-        signing_key: "signing.key".into(),
+        signing_key: SIGNING_KEY_FILE.into(),
         consumers: Default::default(),
         discard_unread_messages: false,
         grpc_socket: None,

@@ -44,6 +44,10 @@ impl MemberFile {
         if firm.normalize_certificate() != self.firm.normalize_certificate() {
             return Some(format!("ca_certificate of firm {:?} differs", firm.name));
         }
+        // A key that a proposal has added is not in the file.
+        if firm.governance_key.is_some_and(|key| Some(key) != self.firm.governance_key) {
+            return Some(format!("governance_key of firm {:?} differs", firm.name));
+        }
         if let Some(node) = self.nodes.iter().find(|&node| file.get_node(node.id) != Some(node)) {
             return Some(format!("the entry of node {} differs", node.id));
         }
@@ -78,6 +82,14 @@ impl AssembledCommittee {
         file.firms.sort_by(|left, right| left.name.cmp(&right.name));
         file.nodes.sort_by_key(|node| node.id);
         Ok(Self { committee: file.committee()?, file })
+    }
+
+    /// Omits the governance keys that `genesis` lacks. Only a proposal can add them to its cluster.
+    pub fn omit_added_keys(mut self, genesis: &Committee) -> Result<Self> {
+        for firm in &mut self.file.firms {
+            firm.governance_key.take_if(|_| !genesis.governance_keys().contains_key(&firm.name));
+        }
+        Ok(Self { committee: self.file.committee()?, ..self })
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {

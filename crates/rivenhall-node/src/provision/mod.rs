@@ -6,6 +6,7 @@
 mod authority;
 mod files;
 mod firm;
+mod governance;
 mod member;
 mod plan;
 mod ports;
@@ -51,6 +52,7 @@ fn generate_firm(plan: &ClusterPlan, layout: &ClusterLayout, name: &str) -> Resu
     let relative_layout = ClusterLayout::new("..");
     let relative_path = relative_layout.firm_directory(name);
     let firm = FirmDirectory::create(&path, name, relative_layout.committee_path())?;
+    firm.generate_governance_key()?;
     let mut endpoints = Vec::new();
     for (node, node_plan) in plan.enumerate_nodes().filter(|(_, entry)| entry.firm == name) {
         let config = create_node_config(

@@ -200,7 +200,7 @@ async fn expired_unnamed_producer_is_refused() {
     {
         let directory = cluster.load_config(0).storage.data_directory;
         let file_system = Arc::new(OsFileSystem::open(&directory).unwrap());
-        let committee = cluster.load_connector(0).committee().clone();
+        let committee = Arc::clone(cluster.load_connector(0).committee());
         let (_, mut writer, _) =
             open_store(file_system, committee, NodeId(0), StoreOptions::default()).unwrap();
         writer.commit(vec![(LogIndex(1), Record::ProducerExpiry(2))]).unwrap();

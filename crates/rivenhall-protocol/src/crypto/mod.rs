@@ -39,7 +39,9 @@ impl Domain {
     pub(crate) const PROGRESS: Self = Self::new("rivenhall/1/progress");
     pub(crate) const PROGRESS_HEIGHTS: Self = Self::new("rivenhall/1/progress-heights");
     pub(crate) const PROGRESS_STATUS: Self = Self::new("rivenhall/1/progress-status");
+    pub(crate) const PROPOSAL: Self = Self::new("rivenhall/1/proposal");
     pub(crate) const SHARD_LEAF: Self = Self::new("rivenhall/1/shard-leaf");
+    pub(crate) const SUCCESSOR: Self = Self::new("rivenhall/1/successor");
 
     const fn new(tag: &str) -> Self {
         let mut key = [0; 32];
@@ -139,7 +141,15 @@ define_hex_array! {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signature(#[serde(with = "byte_string")] pub [u8; 64]);
 
-/// A node's private Ed25519 key.
+impl PublicKey {
+    /// For rare signatures. Headers and acks use the tables of a `Verifier`.
+    pub(crate) fn has_signed(self, bytes: &[u8], signature: Signature) -> bool {
+        let key = ed25519_zebra::VerificationKey::try_from(self.0);
+        key.and_then(|key| key.verify(&signature.0.into(), bytes)).is_ok()
+    }
+}
+
+/// The private Ed25519 key of a node, or a firm's governance key.
 #[derive(Clone)]
 pub struct SigningKey(ed25519_zebra::SigningKey);
 

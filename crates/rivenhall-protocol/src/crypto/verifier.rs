@@ -18,7 +18,7 @@ use sha2::{Digest as _, Sha512};
 use crate::crypto::signed::{Signable, Signed, build_signed_bytes};
 use crate::crypto::{Digest, PublicKey, Signature};
 use crate::membership::committee::Committee;
-use crate::types::error::{PeerFault, ensure};
+use crate::types::error::PeerFault;
 use crate::types::ids::NodeId;
 
 /// Per signer: its headers and acks of 160 ms at 64 nodes. A copy from a second source arrives
@@ -141,10 +141,10 @@ impl<'a> SignatureBatch<'a> {
     pub(crate) fn push<T: Signable>(&mut self, statement: &Signed<T>) -> Result<(), PeerFault> {
         let (signer, digest, signature) =
             (statement.signer(), statement.digest(), statement.signature);
-        let verifier = self.committee.get_verifier(signer)?;
-        ensure(statement.epoch() == self.committee.epoch(), PeerFault::Signature(signer))?;
+        let committee = self.committee.resolve_epoch(statement.epoch())?;
+        let verifier = committee.get_verifier(signer)?;
         if !verifier.recent.lock().contains(digest, signature) {
-            let signed_bytes = build_signed_bytes(statement, self.committee);
+            let signed_bytes = build_signed_bytes(statement, committee);
             self.entries.push(Entry { signer, verifier, digest, signed_bytes, signature });
         }
         Ok(())

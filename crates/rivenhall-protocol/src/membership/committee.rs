@@ -1,6 +1,6 @@
-//! The members of one epoch, with their keys and limits.
+//! The members of one epoch, with their keys and limits, and the committees before it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,8 +9,11 @@ use serde::Serialize;
 use crate::crypto::signed::get_max_statement_bytes;
 use crate::crypto::verifier::Verifier;
 use crate::crypto::{Digest, Domain, PublicKey};
+use crate::membership::change::Change;
+use crate::membership::error::GovernanceError;
 use crate::membership::limits::Limits;
-use crate::types::error::{InvalidInput, PeerFault};
+use crate::membership::succession::Succession;
+use crate::types::error::{InvalidInput, PeerFault, ensure};
 use crate::types::ids::NodeId;
 use crate::types::names::validate_name;
 use crate::types::outline::Outline;
@@ -36,6 +39,10 @@ pub enum CommitteeError {
     DuplicateKey { key: PublicKey, first: NodeId, second: NodeId },
     #[error("public_key {key} of node {node} is not a usable Ed25519 key; generate a new one")]
     InvalidKey { key: PublicKey, node: NodeId },
+    #[error("there is a governance_key for firm {0:?}, which has no node")]
+    UnknownFirm(String),
+    #[error("governance_key {key} of firm {firm:?} is unusable or used twice; generate a new one")]
+    GovernanceKey { key: PublicKey, firm: String },
     #[error(transparent)]
     Invalid(#[from] InvalidInput),
 }
@@ -48,9 +55,17 @@ pub struct Committee {
     /// The entry of `firms` for each node.
     firms_by_node: Vec<Vec<NodeId>>,
     limits: Limits,
+    /// Each limit's highest value up to this epoch.
+    max_limits: Limits,
+    /// M2: by firm. The committee of an earlier release has none.
+    governance_keys: BTreeMap<String, PublicKey>,
     epoch: u64,
     digest: Digest,
     genesis_digest: Digest,
+    /// M1: so whoever holds the latest committee can check a statement of any epoch.
+    previous: Option<Arc<Committee>>,
+    /// M3: the proof that `previous` has decided this committee.
+    succession: Option<Arc<Succession>>,
 }
 
 impl Committee {
@@ -87,11 +102,123 @@ impl Committee {
             verifiers: verifiers.into(),
             firms,
             firms_by_node,
+            max_limits: limits.clone(),
             limits,
+            governance_keys: BTreeMap::new(),
             epoch: 0,
             digest,
             genesis_digest: digest,
+            previous: None,
+            succession: None,
         })
+    }
+
+    /// Gives the committee of epoch 0 its governance keys, which its digest then covers.
+    pub fn with_governance_keys(
+        self,
+        keys: BTreeMap<String, PublicKey>,
+    ) -> Result<Self, CommitteeError> {
+        assert!(self.epoch == 0 && self.governance_keys.is_empty(), "the keys are already set");
+        if keys.is_empty() {
+            return Ok(self);
+        }
+        self.validate_governance_keys(&keys)?;
+        let digest = Domain::COMMITTEE.hash(&codec::encode(&(&self.members, &self.limits, &keys)));
+        Ok(Self { governance_keys: keys, digest, genesis_digest: digest, ..self })
+    }
+
+    pub(super) fn validate_governance_keys(
+        &self,
+        keys: &BTreeMap<String, PublicKey>,
+    ) -> Result<(), CommitteeError> {
+        let mut used_keys =
+            BTreeSet::from_iter(self.members.iter().map(|member| member.public_key));
+        for (firm, &key) in keys {
+            ensure(self.firms.contains_key(firm), CommitteeError::UnknownFirm(firm.clone()))?;
+            let is_usable = Verifier::new(key, self.size()).is_some() && used_keys.insert(key);
+            ensure(is_usable, CommitteeError::GovernanceKey { key, firm: firm.clone() })?;
+        }
+        Ok(())
+    }
+
+    /// M14: the committee that `successions` lead to from epoch 0. Those that this committee already
+    /// includes are not read.
+    pub fn verify_history(
+        self: &Arc<Self>,
+        successions: &[Succession],
+    ) -> Result<Arc<Self>, GovernanceError> {
+        let mut known = self;
+        while let Some(previous) =
+            known.previous.as_ref().filter(|it| it.epoch >= successions.len() as u64)
+        {
+            known = previous;
+        }
+        successions.iter().skip(known.epoch as usize).try_fold(known.clone(), |committee, it| {
+            it.verify(&committee).map(|()| committee.apply_succession(it))
+        })
+    }
+
+    /// The committee of the next epoch. `succession` must be verified. The result shares the
+    /// verification tables and caches, which is safe because every statement names its epoch.
+    pub(crate) fn apply_succession(self: &Arc<Self>, succession: &Succession) -> Arc<Self> {
+        Self {
+            succession: Some(succession.clone().into()),
+            ..self.preview_change(&succession.change)
+        }
+        .into()
+    }
+
+    /// The committee that a valid `change` would lead to, without the proof that it is decided.
+    pub fn preview_change(self: &Arc<Self>, change: &Change) -> Self {
+        let limits = change.limits.as_ref().unwrap_or(&self.limits).clone();
+        let mut successor = Self {
+            max_limits: self.max_limits.compute_maximum(&limits),
+            limits,
+            epoch: self.epoch + 1,
+            digest: change.compute_successor_digest(self),
+            previous: Some(self.clone()),
+            succession: None,
+            ..Self::clone(self)
+        };
+        successor.governance_keys.extend(change.added_governance_keys.clone());
+        successor
+    }
+
+    /// The succession that ends `epoch`, if that is an earlier one.
+    pub fn get_succession(&self, epoch: u64) -> Option<&Succession> {
+        self.get_committee(epoch.checked_add(1)?)?.succession.as_deref()
+    }
+
+    /// Leads from the genesis committee to this one.
+    pub fn list_successions(&self) -> Vec<Succession> {
+        let successions = self.iter_committees().filter_map(|it| it.succession.as_deref());
+        Vec::from_iter(successions).into_iter().rev().cloned().collect()
+    }
+
+    /// M1: the committee that checks a statement of `epoch`, unless that is later than this one.
+    #[inline]
+    pub fn get_committee(&self, epoch: u64) -> Option<&Self> {
+        self.iter_committees().find(|it| it.epoch == epoch)
+    }
+
+    /// This committee and its predecessors, the latest first.
+    #[inline]
+    fn iter_committees(&self) -> impl Iterator<Item = &Self> {
+        std::iter::successors(Some(self), |it| it.previous.as_deref())
+    }
+
+    /// Like [`Self::get_committee`], for the epoch that a peer's statement names.
+    #[inline]
+    pub(crate) fn resolve_epoch(&self, epoch: u64) -> Result<&Self, PeerFault> {
+        self.get_committee(epoch).ok_or(PeerFault::UnknownEpoch(epoch))
+    }
+
+    pub fn governance_keys(&self) -> &BTreeMap<String, PublicKey> {
+        &self.governance_keys
+    }
+
+    pub fn firm_names(&self) -> impl Iterator<Item = &str> {
+        self.firms.keys().map(String::as_str)
     }
 
     pub fn size(&self) -> usize {
@@ -155,8 +282,19 @@ impl Committee {
         self.digest
     }
 
+    /// What new messages and batches must satisfy.
     pub fn limits(&self) -> &Limits {
         &self.limits
+    }
+
+    /// Bounds the batches of this epoch and of all earlier ones, so buffers and readers use it.
+    pub fn max_limits(&self) -> &Limits {
+        &self.max_limits
+    }
+
+    /// The committee of epoch 0, for a value that all nodes must derive alike in every epoch.
+    pub fn genesis(&self) -> &Self {
+        self.iter_committees().last().unwrap_or(self)
     }
 
     pub fn node_ids(&self) -> impl Iterator<Item = NodeId> + Clone + use<> {
@@ -199,8 +337,8 @@ impl Committee {
     /// Bounds an attestation (G5): all headers, or a chunk that its last outline overfills.
     fn max_attestation_bytes(&self) -> usize {
         let statement_bytes = get_max_statement_bytes(self.size());
-        let chunk_bytes =
-            self.limits.max_batch_bytes + Outline::get_max_bytes(self.limits.max_batch_messages);
+        let chunk_bytes = self.max_limits.max_batch_bytes
+            + Outline::get_max_bytes(self.max_limits.max_batch_messages);
         chunk_bytes.max(self.size() * statement_bytes) + 5 * statement_bytes
     }
 
@@ -213,15 +351,15 @@ impl Committee {
 
     /// Bounds the encoding of a range together with its signatures.
     pub(crate) fn max_range_bytes(&self) -> usize {
-        let header_bytes = self.limits.window_batches * get_max_statement_bytes(self.size());
-        let last_body_bytes = self.limits.max_batch_bytes.max(self.max_opening_bytes());
-        header_bytes + self.limits.range_bytes + last_body_bytes
+        let header_bytes = self.max_limits.window_batches * get_max_statement_bytes(self.size());
+        let last_body_bytes = self.max_limits.max_batch_bytes.max(self.max_opening_bytes());
+        header_bytes + self.max_limits.range_bytes + last_body_bytes
     }
 
     /// How many undelivered batches of one chain a node stores. The second window is for a
     /// receiver that delivers later than the sender does.
     pub(crate) fn max_pending_batches(&self) -> usize {
-        2 * self.limits.window_batches
+        2 * self.max_limits.window_batches
     }
 
     /// The limit on the body of an opening batch: an announcement and a quorum of ack proofs.
@@ -230,7 +368,7 @@ impl Committee {
     }
 
     pub(crate) fn max_pending_bytes(&self) -> usize {
-        2 * self.limits.window_bytes
+        2 * self.max_limits.window_bytes
     }
 
     /// A fetched range, and the links from its last header to the acked tips, openings included.

@@ -45,6 +45,22 @@ impl Default for Limits {
 }
 
 impl Limits {
+    /// The highest valid `max_payload_bytes`.
+    pub const MAX_PAYLOAD_BYTES: usize = 8 << 20;
+
+    pub(super) fn compute_maximum(&self, other: &Self) -> Self {
+        Self {
+            max_payload_bytes: self.max_payload_bytes.max(other.max_payload_bytes),
+            max_batch_bytes: self.max_batch_bytes.max(other.max_batch_bytes),
+            max_batch_messages: self.max_batch_messages.max(other.max_batch_messages),
+            max_needed_digests: self.max_needed_digests.max(other.max_needed_digests),
+            max_producers: self.max_producers.max(other.max_producers),
+            window_batches: self.window_batches.max(other.window_batches),
+            window_bytes: self.window_bytes.max(other.window_bytes),
+            range_bytes: self.range_bytes.max(other.range_bytes),
+        }
+    }
+
     pub(super) fn validate(&self) -> Result<(), InvalidInput> {
         let check_range = |parameter, value: usize, minimum: usize, maximum: usize| {
             if (minimum..=maximum).contains(&value) {
@@ -52,7 +68,7 @@ impl Limits {
             }
             Err(InvalidInput::new(parameter, value, format!("expected {minimum} to {maximum}")))
         };
-        check_range("max_payload_bytes", self.max_payload_bytes, 1, 8 << 20)?;
+        check_range("max_payload_bytes", self.max_payload_bytes, 1, Self::MAX_PAYLOAD_BYTES)?;
         let one_message_bytes = size_of::<Digest>() + MAX_METADATA_BYTES + self.max_payload_bytes;
         check_range("max_batch_bytes", self.max_batch_bytes, one_message_bytes, 16 << 20)?;
         check_range("max_batch_messages", self.max_batch_messages, 1, 1 << 16)?;

@@ -1,5 +1,10 @@
-//! Who the members are in each epoch, and the limits that they enforce.
+//! Who the members are in each epoch, the limits that they enforce, and how the firms change both.
 
+pub(crate) mod ballot;
+pub(crate) mod change;
 pub(crate) mod committee;
-pub(crate) mod history;
+pub(crate) mod error;
 pub(crate) mod limits;
+pub(crate) mod report;
+pub(crate) mod shared;
+pub(crate) mod succession;

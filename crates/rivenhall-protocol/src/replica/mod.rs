@@ -7,6 +7,7 @@
 
 mod broadcast;
 mod diagnosis;
+mod epochs;
 mod fetch;
 mod freshness;
 mod outbox;
@@ -34,6 +35,7 @@ use self::broadcast::pacer::Pacer;
 use self::broadcast::postponement::Postponement;
 use self::broadcast::tally::Tally;
 pub use self::diagnosis::{Blocker, MemberDiagnosis, ProducerProgress, format_nodes};
+use self::epochs::Gossip;
 use self::fetch::Fetcher;
 use self::freshness::FreshnessTracker;
 pub use self::freshness::{Freshness, Staleness};
@@ -49,6 +51,8 @@ pub use self::status::{BufferUsage, StatusView};
 use self::takeover::{Demand, Takeovers};
 use self::view::View;
 use crate::crypto::SigningKey;
+use crate::membership::ballot::VerifiedBallot;
+use crate::membership::error::GovernanceError;
 use crate::state::DurableState;
 use crate::state::record::Record;
 use crate::types::ack::Ack;
@@ -112,6 +116,7 @@ pub struct Replica {
     snapshots: Snapshots,
     retention: Retention,
     freshness: FreshnessTracker,
+    gossip: Gossip,
     traffic: TrafficCounters,
     /// `None` until [`Self::advance`] has run.
     timeout: Option<Duration>,
@@ -145,6 +150,7 @@ impl Replica {
             takeovers: Takeovers::new(nonce, &state),
             retention: Retention::default(),
             freshness: FreshnessTracker::new(nonce),
+            gossip: Gossip::default(),
             traffic: TrafficCounters::default(),
             timeout: None,
             state,
@@ -225,6 +231,7 @@ impl Replica {
             }
             PeerMessage::Ack(ack) => {
                 self.recovery.handle_peer_ack(&ack, state);
+                self.gossip.handle_ack(now, &ack, state, outbox);
                 let is_new = self.tally.insert_ack(Arc::clone(&ack), None);
                 if is_new {
                     self.peers.handle_new_ack(now, ack.signer());
@@ -269,6 +276,9 @@ impl Replica {
             }
             PeerMessage::ShareExceeded(is_exceeded) => {
                 self.retention.shares.handle_notice(now, peer, is_exceeded);
+            }
+            PeerMessage::Governance(message) => {
+                self.gossip.handle_message(now, peer, &message, &self.tally, state, outbox);
             }
             PeerMessage::Evidence(evidence) => intake::store_evidence(evidence, state, outbox),
             PeerMessage::Snapshot(message) => {
@@ -340,6 +350,7 @@ impl Replica {
         let batches = self.state.own_chain().pending_batches().map(|it| Outgoing::Batch(it.index));
         let ack = self.tally.get_newest_ack(self.state.node()).cloned().map(PeerMessage::Ack);
         self.recovery.handle_connected(peer, &mut self.outbox);
+        epochs::send_ballots(peer, &self.state, &mut self.outbox);
         for outgoing in batches.chain(ack.map(Outgoing::Message)) {
             self.outbox.push_output(Output::Send(peer, outgoing));
         }
@@ -528,6 +539,23 @@ impl Replica {
         Ok(())
     }
 
+    /// M2: records all of an operator's `ballots` or none, and tells every peer. Unless `is_partial`, they
+    /// must complete their proposals. [`Output::Committed`] follows once they are durable.
+    pub fn submit_ballots(
+        &mut self,
+        id: CommitId,
+        ballots: &[VerifiedBallot],
+        is_partial: bool,
+    ) -> Result<(), GovernanceError> {
+        let Self { state, outbox, .. } = self;
+        epochs::submit_ballots(ballots, is_partial, state, outbox)?;
+        for peer in state.committee().node_ids().filter(|&peer| peer != state.node()) {
+            epochs::send_ballots(peer, state, outbox);
+        }
+        outbox.push_output(Output::Committed(id));
+        Ok(())
+    }
+
     /// Does the work that the inputs and the time allow. Call it after each group of inputs, and
     /// at [`Self::poll_timeout`].
     pub fn advance(&mut self, now: Duration) {
@@ -553,10 +581,12 @@ impl Replica {
         let lag = self.peers.input_delay() + self.fetcher.get_lag(now);
         let is_following = self.fetcher.is_following();
         self.pacer.throttle.advance(now, lag, is_following, &self.state, &mut self.outbox);
+        self.advance_epochs(now);
         // This node's own ack may complete a quorum.
         while self.sign_batches_and_ack(now) {
             self.pacer.handle_own_ack(now);
             self.deliver_batches(now);
+            self.advance_epochs(now);
         }
         self.batcher.flush_outputs(now, &self.tally, &self.state, &mut self.outbox);
         self.confirm_deliveries();
@@ -591,6 +621,7 @@ impl Replica {
             self.retention.get_timeout(),
             self.peers.get_timeout(),
             self.snapshots.get_timeout(),
+            self.gossip.get_timeout(),
             Some(self.freshness.get_timeout()),
         ];
         self.timeout = timeouts.into_iter().flatten().min();
@@ -598,18 +629,41 @@ impl Replica {
 
     fn advance_takeovers(&mut self, now: Duration) {
         if self.recovery.can_sign() && self.takeovers.poll_tick(now, &self.state) {
-            let freshness = self.status_view().get_freshness();
+            let is_current = self.is_current(now);
             let demand = Demand {
                 now,
                 holders: self.retention.list_holding_siblings(&self.peers, &self.state),
                 awaited_siblings: self.batcher.awaited_siblings(),
-                is_current: freshness.staleness.is_none() && now < freshness.expires_at,
+                is_current,
                 peers: &self.peers,
                 tally: &self.tally,
             };
             let Self { takeovers, key, intake, state, outbox, .. } = self;
             takeovers.handle_tick(demand, key, intake, state, outbox);
         }
+    }
+
+    /// C1
+    fn is_current(&self, now: Duration) -> bool {
+        let freshness = self.status_view().get_freshness();
+        freshness.staleness.is_none() && now < freshness.expires_at
+    }
+
+    fn advance_epochs(&mut self, now: Duration) {
+        epochs::assemble_succession(&self.tally, &mut self.state, &mut self.outbox);
+        self.recovery.advance_entry(
+            now,
+            (&self.tally, &self.intake),
+            &mut self.state,
+            &mut self.outbox,
+        );
+        if self.state.governance().approved.is_some()
+            && self.recovery.can_sign()
+            && self.is_current(now)
+        {
+            epochs::advance_vote(&mut self.state, &mut self.outbox);
+        }
+        self.gossip.advance(now, &self.peers, &self.state, &mut self.outbox);
     }
 
     fn deliver_batches(&mut self, now: Duration) {
@@ -626,7 +680,8 @@ impl Replica {
 
     fn confirm_deliveries(&mut self) {
         let Self { recovery, tally, state, outbox, .. } = self;
-        let (own_report, announcers) = (recovery.get_own_report(), recovery.recent_announcers());
+        let (own_report, announcers) =
+            (recovery.get_own_report(state), recovery.recent_announcers());
         confirmation::confirm_deliveries(own_report, announcers, tally, state, outbox);
     }
 

@@ -3,6 +3,7 @@
 use super::Replica;
 use super::diagnosis::{MemberDiagnosis, ProducerProgress, diagnose_members};
 use super::freshness::Freshness;
+use crate::membership::report::GovernanceReport;
 use crate::types::chain_vector::Position;
 use crate::types::counters::Counters;
 use crate::types::ids::NodeId;
@@ -52,6 +53,10 @@ impl<'a> StatusView<'a> {
         }
     }
 
+    pub fn get_governance_report(self) -> GovernanceReport {
+        super::epochs::create_report(&self.0.tally, &self.0.state)
+    }
+
     pub fn get_status(self) -> Status {
         let Replica { peers, state, retention, batcher, .. } = self.0;
         let get_member_status = |node| {
@@ -73,6 +78,7 @@ impl<'a> StatusView<'a> {
         Status {
             node: state.node(),
             phase: self.0.phase(),
+            epoch: state.entered_committee().epoch(),
             reachable_count: peers.count_reachable(),
             has_quorum: self.has_quorum(),
             is_disk_full: self.is_disk_full(),

@@ -4,6 +4,7 @@
 mod chain;
 mod confirmation;
 pub(crate) mod copies;
+mod governance;
 pub(crate) mod logged_ack;
 pub(crate) mod paged_map;
 pub(crate) mod producers;
@@ -23,6 +24,8 @@ pub(crate) use self::chain::compute_cost;
 pub(crate) use self::chain::{Chain, PendingBatch};
 pub use self::confirmation::{ConfirmedCursor, EarlyCursor};
 use self::copies::CopySearch;
+pub use self::governance::GovernanceRecord;
+use self::governance::{EpochState, GovernanceState};
 use self::record::{Delivery, Record};
 pub use self::recovery::RecoveryRecord;
 use self::recovery::RecoveryState;
@@ -36,6 +39,7 @@ use crate::types::error::{PeerFault, ensure};
 use crate::types::header::{Evidence, Tip, get_producer_expiry};
 use crate::types::ids::{Height, LogIndex, NodeId};
 use crate::types::names::ProducerKey;
+
 use crate::types::snapshot::{Snapshot, SnapshotHeaders};
 use crate::wire::codec;
 
@@ -56,6 +60,8 @@ pub struct DurableState {
     confirmed: ConfirmedCursor,
     early: EarlyCursor,
     unsettled: UnsettledChains,
+    governance: GovernanceState,
+    epochs: EpochState,
     /// D3: not durable, because a pending batch repeats its search after a restart.
     new_searches: Vec<CopySearch>,
 }
@@ -77,6 +83,8 @@ impl DurableState {
             confirmed: ConfirmedCursor::default(),
             early: EarlyCursor::default(),
             unsettled: UnsettledChains::new(),
+            governance: GovernanceState::default(),
+            epochs: EpochState { entered_epoch: committee.epoch(), ..EpochState::default() },
             new_searches: Vec::new(),
             committee,
         }
@@ -84,7 +92,7 @@ impl DurableState {
 
     pub fn encode(&self) -> Vec<u8> {
         let Self {
-            committee: _,
+            committee,
             new_searches: _,
             node,
             last_index,
@@ -97,12 +105,15 @@ impl DurableState {
             confirmed,
             early,
             unsettled,
+            governance,
+            epochs,
         } = self;
         codec::encode(&(
             CHECKPOINT_MARKER,
             (node, last_index, ack_counter, producer_expiry_unix_ms, chains, release, recovery),
             (confirmed, &release.resumed_consumers, early, unsettled),
             (&recovery.witnessed_forks, &recovery.max_legacy_heights, writers),
+            (governance, epochs, committee.list_successions()),
         ))
     }
 
@@ -126,22 +137,40 @@ impl DurableState {
             confirmed: ConfirmedCursor::default(),
             early: EarlyCursor::default(),
             unsettled: UnsettledChains::new(),
+            governance: GovernanceState::default(),
+            epochs: EpochState::default(),
             new_searches: Vec::new(),
         };
         let is_complete = state.chains.len() == state.committee.size();
         ensure(is_complete, postcard::Error::DeserializeBadEncoding)?;
         if unmarked.is_some() {
-            let Self { release, recovery, writers, confirmed, early, unsettled, .. } = &mut state;
+            let Self {
+                release,
+                recovery,
+                writers,
+                confirmed,
+                early,
+                unsettled,
+                governance,
+                epochs,
+                ..
+            } = &mut state;
+            let successions: Vec<_>;
             (
                 (*confirmed, release.resumed_consumers, *early, *unsettled),
                 (recovery.witnessed_forks, recovery.max_legacy_heights, *writers),
+                (*governance, *epochs, successions),
             ) = codec::decode(trailer)?;
+            for succession in successions.iter().skip(state.committee.epoch() as usize) {
+                state.committee = state.committee.apply_succession(succession);
+            }
         } else {
             state.decode_released_trailer(trailer)?;
         }
         Ok(state)
     }
 
+    /// The latest decided committee, which this node may not have entered yet.
     pub fn committee(&self) -> &Arc<Committee> {
         &self.committee
     }
@@ -210,6 +239,7 @@ impl DurableState {
             Record::ProducerExpiry(unix_ms) => self.producer_expiry_unix_ms = *unix_ms,
             Record::Hold(change) => self.release.apply_change(change),
             Record::DiskLoss => self.apply_disk_loss(),
+            Record::Governance(record) => self.apply_governance(record),
             Record::Recovery(record) => self.apply_recovery(record),
         }
     }
@@ -263,7 +293,7 @@ impl DurableState {
         let delivered = self.get_chain(sender).delivered_tip();
         let is_opening_due = delivered.incarnation < self.get_writer_incarnation(sender);
         let opening_count = if is_opening_due { Committee::MAX_OPENING_COUNT } else { 0 };
-        let window_batches = self.committee.limits().window_batches;
+        let window_batches = self.committee.max_limits().window_batches;
         delivered.height + self.committee.max_pending_batches().max(window_batches + opening_count)
     }
 

@@ -89,7 +89,7 @@ impl Producers {
             let number = self.numbers.get_or_insert_default(run.producer);
             *number = run.last_number().max(*number);
         }
-        let interval = committee.limits().max_needed_digests.div_ceil(SAMPLES_PER_LIMIT);
+        let interval = committee.genesis().limits().max_needed_digests.div_ceil(SAMPLES_PER_LIMIT);
         let last_sequence = last.get_sequence(last.last_number());
         if (first.first_sequence.0 - 1) / interval < last_sequence.0 / interval {
             self.samples.push_back((height, last_sequence));

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::crypto::Digest;
 use crate::crypto::signed::Signed;
 use crate::membership::committee::Committee;
-use crate::state::RecoveryRecord;
 use crate::state::logged_ack::LoggedAck;
+use crate::state::{GovernanceRecord, RecoveryRecord};
 use crate::types::ack::{Ack, AckStatement, VerifiedAck};
 use crate::types::batch::{Batch, VerifiedBatch};
 use crate::types::certificate::{Certificate, VerifiedCertificate};
@@ -59,6 +59,7 @@ pub enum Record {
     DiskLoss,
     Hold(HoldChange),
     Recovery(RecoveryRecord),
+    Governance(Box<GovernanceRecord>),
 }
 
 /// A change of what holds `released` back.
@@ -188,6 +189,7 @@ enum Metadata<'a> {
     Showing(Cow<'a, [MessageId]>),
     Ack(Cow<'a, Ack>),
     PeerAck(Cow<'a, LoggedAck>),
+    Governance(Cow<'a, GovernanceRecord>),
 }
 
 /// Fingerprints may outlive their batch (D4). They are logged if they add at most 1/32 to it, so
@@ -229,6 +231,7 @@ impl Record {
             Self::Abandonment { node, is_abandoned } => Metadata::Abandonment(*node, *is_abandoned),
             Self::ProducerExpiry(unix_ms) => Metadata::ProducerExpiry(*unix_ms),
             Self::DiskLoss => Metadata::DiskLoss,
+            Self::Governance(record) => Metadata::Governance(Cow::Borrowed(record)),
             Self::Hold(change) => Metadata::Hold(Cow::Borrowed(change)),
             Self::Recovery(record) => Metadata::Recovery(Cow::Borrowed(record)),
         };
@@ -264,6 +267,7 @@ impl Record {
             Metadata::Abandonment(node, is_abandoned) => Self::Abandonment { node, is_abandoned },
             Metadata::ProducerExpiry(unix_ms) => Self::ProducerExpiry(unix_ms),
             Metadata::DiskLoss => Self::DiskLoss,
+            Metadata::Governance(record) => Self::Governance(Box::new(record.into_owned())),
             Metadata::Hold(change) => Self::Hold(change.into_owned()),
             Metadata::Recovery(record) => Self::Recovery(record.into_owned()),
         })

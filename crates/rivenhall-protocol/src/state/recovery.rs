@@ -73,6 +73,7 @@ impl DurableState {
     /// G4: the lost records may have ended any abandonment.
     pub(super) fn apply_disk_loss(&mut self) {
         self.recovery.is_recovering = true;
+        self.skip_ended_epochs();
         self.recovery.witnessed_forks.clear();
         self.chains.iter_mut().for_each(|chain| chain.is_sender_abandoned = false);
         self.release.clear_abandonments();
@@ -90,9 +91,10 @@ impl DurableState {
     }
 
     /// O7: whether this node may report a forked chain, and vote for a handover there. A recovery
-    /// covers no tip of a chain that it knows to be forked (S4).
+    /// covers no tip of a chain that it knows to be forked (S4), and an entry may cover none (M6).
     pub(crate) fn has_witnessed_fork(&self, chain: NodeId) -> bool {
         (!self.has_recovered() || self.recovery.witnessed_forks.contains(&chain))
+            && !self.epochs.uncovered_forks.contains(&chain)
             && !self.is_recovering()
             && self.committee.get_firm_of(chain).len() > 1
     }
@@ -167,13 +169,23 @@ impl DurableState {
         self.committee.node_ids().map(|chain| self.get_tip_entry(chain))
     }
 
-    /// B8: no two acks that pass this test supersede each other, so any q of them are a quorum.
+    /// B8, M5: the acks that pass this test are of this node's epoch and not final, and none supersedes
+    /// another. So any q of them are a quorum.
     pub(crate) fn is_current(&self, statement: &AckStatement) -> bool {
         self.is_current_without(statement, &[])
     }
 
     /// Fails for the acks of the `excluded` nodes, whose incarnations then need no proof.
     pub(crate) fn is_current_without(&self, statement: &AckStatement, excluded: &[NodeId]) -> bool {
+        self.is_in_entered_epoch(statement) && self.has_known_incarnations(statement, excluded)
+    }
+
+    /// B8 alone, for an ack of any epoch.
+    pub(crate) fn has_known_incarnations(
+        &self,
+        statement: &AckStatement,
+        excluded: &[NodeId],
+    ) -> bool {
         !excluded.contains(&statement.signer)
             && statement.version().0 == self.get_incarnation(statement.signer)
             && (statement.incarnations.0.iter()).all(|(node, named)| {

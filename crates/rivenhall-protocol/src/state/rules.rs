@@ -120,10 +120,12 @@ impl DurableState {
 
     /// B2
     fn is_within_window(&self, batch: &PendingBatch, is_size_exempt: impl Fn() -> bool) -> bool {
-        let (chain, limits) = (self.get_chain(batch.header.sender), self.committee.limits());
+        // M6: a lower limit must not keep out a tip of an earlier epoch.
+        let (chain, committee) =
+            (self.get_chain(batch.header.sender), self.get_committee(batch.header.epoch));
         let size_bytes = chain.count_pending_bytes_before(batch) + batch.header.body_bytes as usize;
-        batch.header.height <= chain.delivered_height() + limits.window_batches
-            && (size_bytes <= self.committee.get_window_bytes() || is_size_exempt())
+        batch.header.height <= chain.delivered_height() + committee.limits().window_batches
+            && (size_bytes <= committee.get_window_bytes() || is_size_exempt())
     }
 
     /// Whether the batch's dependencies are delivered.

@@ -80,6 +80,9 @@ impl DurableState {
     }
 
     pub(crate) fn get_signer_status(&self) -> SignerStatus {
-        SignerStatus { unsettled_chains: self.list_unsettled_chains().collect() }
+        SignerStatus {
+            unsettled_chains: self.list_unsettled_chains().collect(),
+            vote: self.governance.get_vote(),
+        }
     }
 }

@@ -144,12 +144,13 @@ impl DurableState {
         if batch.header.message_count == 0 {
             return true;
         }
+        let committee = self.get_committee(batch.header.epoch);
         if self.count_digests(sender, Sequence(batch.header.first_sequence.0 - 1))
-            >= self.committee.limits().max_needed_digests
+            >= committee.limits().max_needed_digests
         {
             return false;
         }
-        let max_count = self.committee.max_chain_producers();
+        let max_count = committee.max_chain_producers();
         if chain.estimate_producer_count() < max_count {
             return true;
         }

@@ -40,7 +40,7 @@ impl DurableState {
     /// nodes, the sender's backlog ends at most `window_batches` above the stored height.
     pub(super) fn apply_upgrade(&mut self) {
         if self.ack_counter > 0 {
-            let window_batches = self.committee.limits().window_batches;
+            let window_batches = self.committee.genesis().limits().window_batches;
             let heights = self.chains.iter().map(|chain| chain.stored_height() + window_batches);
             self.recovery.max_legacy_heights = heights.collect();
         }

@@ -22,6 +22,8 @@ use crate::types::progress::Progress;
 #[serde(from = "StatementEncoding", into = "StatementEncoding")]
 pub struct AckStatement {
     pub epoch: u64,
+    /// M5: the signer has the succession of `epoch`. The ack is no vote and no report.
+    pub is_final: bool,
     pub signer: NodeId,
     /// Rises with every ack of one incarnation.
     pub counter: u64,
@@ -89,9 +91,22 @@ impl Ack {
         committee: &Committee,
         key: &SigningKey,
     ) -> Self {
-        let tips = AckTips::from_iter(entries);
+        let content = (AckTips::from_iter(entries), progress);
+        Self::sign_in_epoch((committee, false), signer, counter, incarnations, content, key)
+    }
+
+    /// Like [`Self::sign`], for an ack that is final in the epoch of `committee` if `is_final`.
+    pub fn sign_in_epoch(
+        (committee, is_final): (&Committee, bool),
+        signer: NodeId,
+        counter: u64,
+        incarnations: IncarnationView,
+        (tips, progress): (AckTips, Progress),
+        key: &SigningKey,
+    ) -> Self {
         let statement = AckStatement {
             epoch: committee.epoch(),
+            is_final,
             signer,
             counter,
             incarnations,

@@ -48,6 +48,7 @@ impl Batch {
     pub(crate) fn verify_content(self, committee: &Committee) -> Result<VerifiedBatch, PeerFault> {
         let check = |condition, rule| ensure(condition, PeerFault::Body(rule));
         let header = &self.header;
+        let committee = committee.resolve_epoch(header.epoch)?;
         header.validate(committee)?;
         check(self.body.len() == header.body_bytes as usize, "its size differs from body_bytes")?;
         if header.is_opening() {

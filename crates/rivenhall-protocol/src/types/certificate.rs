@@ -5,8 +5,10 @@ use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
+use crate::crypto::signed::Signed;
 use crate::crypto::verifier::verify_signatures;
 use crate::membership::committee::Committee;
+use crate::types::ack::AckStatement;
 use crate::types::ack::{AckProof, VerifiedAck};
 use crate::types::ack_tips::TipStatus;
 use crate::types::error::{PeerFault, ensure};
@@ -38,14 +40,25 @@ impl Certificate {
         self
     }
 
+    /// The committee that has signed the acks: `latest` or one of its predecessors.
+    pub(crate) fn get_committee<'a>(
+        &self,
+        latest: &'a Committee,
+    ) -> Result<&'a Committee, PeerFault> {
+        self.acks.first().map_or(Ok(latest), |it| latest.resolve_epoch(it.statement.epoch))
+    }
+
     /// The limit counts headers from the end of the first range on, so that every certificate can
     /// be extended down to the start of its range.
     pub fn is_within_limit(&self, committee: &Committee) -> bool {
         let counted = self.headers.iter().skip_while(|header| !header.range.is_last);
-        counted.count() <= committee.max_certificate_headers()
+        self.get_committee(committee)
+            .is_ok_and(|it| counted.count() <= it.max_certificate_headers())
     }
 
     pub fn verify(self, committee: &Committee) -> Result<VerifiedCertificate, PeerFault> {
+        // M1: no header is of a later epoch than the acks, and their limits apply to the whole.
+        let committee = self.get_committee(committee)?;
         self.verify_headers(committee)?;
         let first = &self.headers[0];
         for ack in &self.acks {
@@ -79,17 +92,29 @@ pub(crate) fn verify_acks(
     status: TipStatus,
     committee: &Committee,
 ) -> Result<(), PeerFault> {
-    check(acks.len() == expected_count, "the ack count differs from the quorum")?;
-    let statements = acks.iter().map(|ack| &ack.statement);
+    check_signers(acks.iter().map(|ack| &ack.statement), expected_count)?;
+    acks.iter().try_for_each(|ack| ack.verify_content(chain, status, committee))?;
+    verify_signatures(acks.iter().map(|ack| &ack.statement), committee)
+}
+
+/// B8: checks that `statements` are of `expected_count` signers, none of which another one supersedes.
+pub(super) fn check_signers<'a>(
+    statements: impl ExactSizeIterator<Item = &'a Signed<AckStatement>> + Clone,
+    expected_count: usize,
+) -> Result<(), PeerFault> {
+    check(statements.len() == expected_count, "the ack count differs from the quorum")?;
     let signers: BTreeMap<_, _> =
         statements.clone().map(|statement| (statement.signer, statement.version().0)).collect();
-    check(signers.len() == acks.len(), "a signer is repeated")?;
+    check(signers.len() == statements.len(), "a signer is repeated")?;
+    // M6: only acks of one epoch are sure to share an honest signer with the final acks.
+    let epoch = statements.clone().next().map(|statement| statement.epoch);
+    check(statements.clone().all(|it| Some(it.epoch) == epoch), "the acks have different epochs")?;
+    // M5
+    check(statements.clone().all(|it| !it.is_final), "an ack is final")?;
     let is_superseded = statements
         .flat_map(|statement| &statement.incarnations.0)
         .any(|(node, known)| signers.get(node).is_some_and(|signing| signing < known));
-    check(!is_superseded, "one ack says that the signer of another is superseded")?;
-    acks.iter().try_for_each(|ack| ack.verify_content(chain, status, committee))?;
-    verify_signatures(acks.iter().map(|ack| &ack.statement), committee)
+    check(!is_superseded, "one ack says that the signer of another is superseded")
 }
 
 fn check(condition: bool, rule: &'static str) -> Result<(), PeerFault> {

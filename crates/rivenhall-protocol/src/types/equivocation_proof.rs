@@ -38,7 +38,7 @@ impl EquivocationProof {
     pub fn new(evidence: Evidence, committee: &Committee) -> Self {
         Self {
             format_version: FORMAT_VERSION,
-            committee_digest: committee.digest(),
+            committee_digest: committee.genesis_digest(),
             node: evidence.signer(),
             firm: committee.firm_name(evidence.signer()).into(),
             evidence,
@@ -49,7 +49,7 @@ impl EquivocationProof {
     pub fn verify(&self, committee: &Committee) -> Result<(), EvidenceError> {
         let version = self.format_version;
         ensure(version == FORMAT_VERSION, EvidenceError::FormatVersion(version))?;
-        let (actual, expected) = (self.committee_digest, committee.digest());
+        let (actual, expected) = (self.committee_digest, committee.genesis_digest());
         ensure(actual == expected, EvidenceError::Committee { actual, expected })?;
         self.evidence.verify(committee)?;
         let signer = self.evidence.signer();

@@ -1,5 +1,6 @@
 //! The two error classes that untrusted bytes cause: a client's bad input and a peer's fault.
 
+use crate::membership::error::GovernanceError;
 use crate::types::ids::NodeId;
 
 /// A value from a user or client that breaks a rule. A retry cannot succeed.
@@ -31,6 +32,11 @@ pub enum PeerFault {
     Encoding(#[from] postcard::Error),
     #[error("node {0} is not in the committee")]
     UnknownNode(NodeId),
+    /// The one value that is no fault: the sender may have a succession that this node lacks.
+    #[error(
+        "it is of epoch {0}, which needs the history from `rivenhall committee export` (--history)"
+    )]
+    UnknownEpoch(u64),
     #[error("the signature of node {0} is not valid for this committee")]
     Signature(NodeId),
     #[error("malformed header: {0}")]
@@ -57,6 +63,8 @@ pub enum PeerFault {
     RelayRequest,
     #[error("malformed datagram")]
     Datagram,
+    #[error("invalid governance message: {0}")]
+    Governance(Box<GovernanceError>),
 }
 
 impl PeerFault {
@@ -65,6 +73,7 @@ impl PeerFault {
         match self {
             Self::Encoding(_) => "encoding",
             Self::UnknownNode(_) => "unknown_node",
+            Self::UnknownEpoch(_) => "unknown_epoch",
             Self::Signature(_) => "signature",
             Self::Header(_) => "header",
             Self::Body(_) => "body",
@@ -78,6 +87,7 @@ impl PeerFault {
             Self::Fetch => "fetch",
             Self::RelayRequest => "relay_request",
             Self::Datagram => "datagram",
+            Self::Governance(_) => "governance",
         }
     }
 }

@@ -115,6 +115,7 @@ impl HeaderFields {
     /// The part of B3 that needs only this header.
     pub(crate) fn validate(&self, committee: &Committee) -> Result<(), PeerFault> {
         let check = |condition, rule| ensure(condition, PeerFault::Header(rule));
+        let committee = committee.resolve_epoch(self.epoch)?;
         let limits = committee.limits();
         self.incarnation.check_writer(self.sender, committee)?;
         // O5: so only an opening can follow a handover, and a message's ID names the node that signed it.
@@ -137,6 +138,7 @@ impl HeaderFields {
 
         check(self.parent == parent_tip.digest, "it names another parent")?;
         check(self.height == parent_tip.height.next(), "it skips a height")?;
+        check(parent.is_none_or(|it| it.epoch <= self.epoch), "epoch below the parent's")?;
         check(self.first_sequence == get_next_sequence(parent), "sequences are not contiguous")?;
         let range = RangePosition { is_last: false, ..self.range };
         check(range == RangePosition::new_child(parent), "range does not follow the parent's")?;

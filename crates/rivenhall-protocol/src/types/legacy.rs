@@ -24,17 +24,21 @@ pub(crate) struct LegacyChainLists {
     unreported: Vec<NodeId>,
 }
 
+type CurrentFields = (u64, NodeId, u64, IncarnationView, Digest, Digest);
+
 /// A legacy statement starts with its epoch, which was always 0 and so serves as the variant's tag.
 #[derive(Serialize, Deserialize)]
 pub(super) enum StatementEncoding {
     Legacy(NodeId, u64, IncarnationView, LegacyChainLists, Digest, Digest),
-    Current(u64, NodeId, u64, IncarnationView, Digest, Digest),
+    Current(CurrentFields),
+    Final(CurrentFields),
 }
 
 impl From<AckStatement> for StatementEncoding {
     fn from(statement: AckStatement) -> Self {
         let AckStatement {
             epoch,
+            is_final,
             signer,
             counter,
             incarnations,
@@ -46,42 +50,27 @@ impl From<AckStatement> for StatementEncoding {
             Some(lists) => {
                 Self::Legacy(signer, counter, incarnations, *lists, tips_root, progress_digest)
             }
-            None => Self::Current(epoch, signer, counter, incarnations, tips_root, progress_digest),
+            None => {
+                let fields = (epoch, signer, counter, incarnations, tips_root, progress_digest);
+                if is_final { Self::Final(fields) } else { Self::Current(fields) }
+            }
         }
     }
 }
 
 impl From<StatementEncoding> for AckStatement {
     fn from(encoding: StatementEncoding) -> Self {
-        match encoding {
-            StatementEncoding::Legacy(
-                signer,
-                counter,
-                incarnations,
-                lists,
-                tips_root,
-                progress_digest,
-            ) => {
-                let legacy = Some(Box::new(lists));
-                Self { epoch: 0, signer, counter, incarnations, tips_root, progress_digest, legacy }
-            }
-            StatementEncoding::Current(
-                epoch,
-                signer,
-                counter,
-                incarnations,
-                tips_root,
-                progress_digest,
-            ) => Self {
-                epoch,
-                signer,
-                counter,
-                incarnations,
-                tips_root,
-                progress_digest,
-                legacy: None,
-            },
-        }
+        let is_final = matches!(encoding, StatementEncoding::Final(_));
+        let ((epoch, signer, counter, incarnations, tips_root, progress_digest), legacy) =
+            match encoding {
+                StatementEncoding::Legacy(signer, counter, incarnations, lists, tips, progress) => {
+                    ((0, signer, counter, incarnations, tips, progress), Some(Box::new(lists)))
+                }
+                StatementEncoding::Current(fields) | StatementEncoding::Final(fields) => {
+                    (fields, None)
+                }
+            };
+        Self { epoch, is_final, signer, counter, incarnations, tips_root, progress_digest, legacy }
     }
 }
 

@@ -60,6 +60,7 @@ impl MessageCertificate {
     ) -> impl Iterator<Item = Self> + 'a {
         let header = batch.header();
         let certificate = certificate.start_at(header.height);
+        let committee = certificate.get_committee(committee).unwrap_or(committee);
         let (salts, tree) = batch.build_tree();
         let skipped_count = first_sequence.0.saturating_sub(header.first_sequence.0) as usize;
         batch.messages().enumerate().skip(skipped_count).map(move |(index, message)| Self {
@@ -85,6 +86,14 @@ impl MessageCertificate {
     /// Checks every field against the signatures of a quorum of `committee`.
     pub fn verify(&self, committee: &Committee) -> Result<(), CertificateError> {
         CertificateVerifier::new(committee).verify_message(self)
+    }
+
+    /// The committee that has certified the message: `latest` or one of its predecessors.
+    pub fn get_committee<'a>(
+        &self,
+        latest: &'a Committee,
+    ) -> Result<&'a Committee, CertificateError> {
+        Ok(self.batch.get_committee(latest)?)
     }
 
     /// Checks that `payload` is the one that this certificate describes. Only
@@ -139,7 +148,8 @@ impl<'a> CertificateVerifier<'a> {
     pub fn verify_message(&mut self, message: &MessageCertificate) -> Result<(), CertificateError> {
         let version = message.format_version;
         ensure((1..=FORMAT_VERSION).contains(&version), CertificateError::FormatVersion(version))?;
-        let (actual, expected) = (message.committee_digest, self.committee.digest());
+        let committee = message.batch.get_committee(self.committee)?;
+        let (actual, expected) = (message.committee_digest, committee.digest());
         ensure(actual == expected, CertificateError::Committee { actual, expected })?;
         if self.last_batch.as_deref() != Some(&message.batch) {
             self.last_batch = Some(message.batch.clone().verify(self.committee)?);

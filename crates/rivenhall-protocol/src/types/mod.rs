@@ -28,6 +28,7 @@ pub(crate) mod progress;
 pub(crate) mod query;
 pub(crate) mod range;
 pub(crate) mod snapshot;
+pub(crate) mod status_proof;
 pub(crate) mod subject;
 pub(crate) mod submission;
 pub(crate) mod summary;

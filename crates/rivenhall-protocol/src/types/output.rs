@@ -170,6 +170,10 @@ pub enum RefusalReason {
     MissingRequirement(Requirement),
     #[error("{0}")]
     LimitReached(LimitUsage),
+    #[error(
+        "the payload exceeds limits.max_payload_bytes, which has just changed to {max_payload_bytes}"
+    )]
+    PayloadTooLarge { max_payload_bytes: usize },
     #[error("the producer sequence leaves a gap after the producer's last message")]
     SequenceGap,
     #[error("producer {producer} has already used producer sequence {number} for other content")]
@@ -239,6 +243,8 @@ pub enum SettlementError {
 pub struct Status {
     pub node: NodeId,
     pub phase: Phase,
+    /// M6: the epoch that the node has entered.
+    pub epoch: u64,
     /// Connected peers and this node.
     pub reachable_count: usize,
     pub has_quorum: bool,

@@ -7,6 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::crypto::signed::MAX_HASHED_BYTES;
 use crate::crypto::{Digest, Domain};
 use crate::membership::committee::Committee;
+use crate::membership::succession::Vote;
 use crate::types::chain_vector::Position;
 use crate::types::error::{PeerFault, ensure};
 use crate::types::ids::NodeId;
@@ -18,6 +19,18 @@ use crate::wire::codec::{self, byte_string};
 pub struct SignerStatus {
     /// S7: the chains on which the signer may have lost a batch that it has reported, sorted.
     pub unsettled_chains: Vec<NodeId>,
+    pub vote: Vote,
+}
+
+impl SignerStatus {
+    /// The default is empty, so that most acks pay nothing for it.
+    fn encode(&self) -> Vec<u8> {
+        if *self == Self::default() { Vec::new() } else { codec::encode(self) }
+    }
+
+    pub(super) fn compute_progress_digest(&self, heights_digest: Digest) -> Digest {
+        Domain::PROGRESS_STATUS.hash_parts(&[&heights_digest.0, &self.encode()])
+    }
 }
 
 /// The vectors have one height per chain.
@@ -36,13 +49,16 @@ impl Progress {
 
     /// Depends only on the values, so a connection may encode them relative to the ack's tips.
     pub fn compute_digest(&self) -> Digest {
+        self.status.compute_progress_digest(self.compute_heights_digest())
+    }
+
+    pub(super) fn compute_heights_digest(&self) -> Digest {
         let (delivered, released) = (self.delivered.as_slice(), self.released.as_slice());
         let mut bytes = Vec::new();
         codec::pack_integers(delivered.iter().map(|height| height.0), &mut bytes);
         let gaps = delivered.iter().zip(released).map(|(high, low)| high.0.wrapping_sub(low.0));
         codec::pack_integers(gaps, &mut bytes);
-        let heights_digest = Domain::PROGRESS_HEIGHTS.hash(&bytes);
-        Domain::PROGRESS_STATUS.hash_parts(&[&heights_digest.0, &codec::encode(&self.status)])
+        Domain::PROGRESS_HEIGHTS.hash(&bytes)
     }
 
     pub(crate) fn validate(&self, committee: &Committee) -> Result<(), PeerFault> {
@@ -60,11 +76,10 @@ impl Progress {
 impl Serialize for Progress {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Self { delivered, released, status } = self;
-        let mut bytes = codec::encode(&(delivered, released));
-        if *status != SignerStatus::default() {
-            bytes.extend(codec::encode(status));
-        }
-        byte_string::serialize(&bytes, serializer)
+        byte_string::serialize(
+            &[codec::encode(&(delivered, released)), status.encode()].concat(),
+            serializer,
+        )
     }
 }
 

@@ -120,7 +120,7 @@ pub struct Submission {
 pub(crate) struct SubmittedMessage {
     pub(crate) size_bytes: usize,
     pub(crate) requires: Vec<Requirement>,
-    payload_bytes: usize,
+    pub(crate) payload_bytes: usize,
     /// Set by [`SubmissionBuilder::finish`].
     fingerprint: Digest,
 }

@@ -5,6 +5,7 @@ pub(crate) mod codec;
 pub(crate) mod compact_ack;
 pub(crate) mod datagram;
 pub(crate) mod feed;
+pub(crate) mod governance_message;
 pub(crate) mod number_check;
 pub(crate) mod parity;
 pub(crate) mod probe;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use self::codec::Encoded;
 use self::feed::RelayRequest;
+use self::governance_message::GovernanceMessage;
 use self::number_check::NumberCheck;
 use self::probe::Probe;
 use self::recovery_message::RecoveryMessage;
@@ -49,6 +51,7 @@ pub enum PeerMessage {
     Ack(Arc<VerifiedAck>),
     Certificate(Arc<VerifiedCertificate>),
     Evidence(Evidence),
+    Governance(Arc<GovernanceMessage>),
     Snapshot(Arc<SnapshotMessage>),
     Fetch(Fetch),
     /// Ends the response to a request, even an empty one.
@@ -140,6 +143,7 @@ enum Frame<'a> {
     Probe(Probe),
     ReportRequest(NodeId, Height, Vec<NodeId>),
     DiskCapacity(u64),
+    Governance(Cow<'a, GovernanceMessage>),
 }
 
 impl Frame<'_> {
@@ -181,6 +185,7 @@ impl PeerMessage {
             Self::Certificate(certificate) => encode_certificate(certificate),
             Self::Evidence(evidence) => Frame::Evidence(Cow::Borrowed(evidence)).encode(),
             Self::Snapshot(message) => Frame::Snapshot(Cow::Borrowed(message)).encode(),
+            Self::Governance(message) => Frame::Governance(Cow::Borrowed(message)).encode(),
             Self::Fetch(fetch) => Frame::Fetch(*fetch).encode(),
             Self::FetchDone(fetch) => Frame::FetchDone(*fetch).encode(),
             Self::ReportRequest { chain, height, signers } => {
@@ -204,11 +209,14 @@ impl PeerMessage {
 
     /// Decodes `frame`, and does all hashing and signature verification for it.
     pub fn decode(frame: Bytes, committee: &Committee) -> Result<Self, PeerFault> {
-        Ok(Self::decode_bundle([UnverifiedMessage::Frame(frame)], committee)?.remove(0))
+        let mut signatures = SignatureBatch::new(committee);
+        let message = Self::decode_frame(frame, committee, &mut signatures);
+        signatures.verify().and(message)
     }
 
     /// Decodes messages that arrived together, and verifies the signatures of their acks and batches
-    /// in one operation. One invalid message rejects all.
+    /// in one operation. One invalid message rejects all. One of an unknown epoch is no fault, and
+    /// becomes [`GovernanceMessage::LaterEpoch`].
     pub fn decode_bundle(
         bundle: impl IntoIterator<Item = UnverifiedMessage>,
         committee: &Committee,
@@ -220,7 +228,13 @@ impl PeerMessage {
             }
             UnverifiedMessage::Ack(ack) => Self::check_ack(ack, committee, &mut signatures),
         };
-        let messages = bundle.into_iter().map(decode).collect();
+        let tolerate_later_epoch = |result| match result {
+            Err(PeerFault::UnknownEpoch(_)) => {
+                Ok(Self::Governance(GovernanceMessage::LaterEpoch.into()))
+            }
+            result => result,
+        };
+        let messages = bundle.into_iter().map(decode).map(tolerate_later_epoch).collect();
         // A forged header is reported as such, not as a mismatch with its body.
         signatures.verify().and(messages)
     }
@@ -259,6 +273,9 @@ impl PeerMessage {
             Frame::Evidence(evidence) => {
                 evidence.verify(committee)?;
                 Self::Evidence(evidence.into_owned())
+            }
+            Frame::Governance(message) => {
+                Self::Governance(message.into_owned().verify(committee)?.into())
             }
             Frame::Snapshot(message) => {
                 message.validate(committee)?;

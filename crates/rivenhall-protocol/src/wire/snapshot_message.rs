@@ -162,7 +162,8 @@ impl ChunkId {
                 let bytes =
                     codec::encode(&base.advance_to(&self.position, committee, history)?.producers);
                 let remainder = bytes.get(*offset..).unwrap_or_default();
-                remainder[..remainder.len().min(committee.limits().max_batch_bytes)].to_vec()
+                remainder[..remainder.len().min(committee.genesis().limits().max_batch_bytes)]
+                    .to_vec()
             }
         };
         Ok(Some(Attestation::new(self, body.into(), signatures)))
@@ -175,7 +176,7 @@ impl ChunkId {
         history: &H,
     ) -> Result<OutlineSet, H::Error> {
         let (mut set, mut weight_bytes) = (OutlineSet::default(), 0);
-        let max_bytes = committee.limits().max_batch_bytes;
+        let max_bytes = committee.genesis().limits().max_batch_bytes;
         for chain in committee.node_ids() {
             let (first, mut last) = (after[chain].next(), self.position[chain]);
             if first > last || weight_bytes >= max_bytes {

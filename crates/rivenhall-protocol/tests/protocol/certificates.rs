@@ -71,7 +71,7 @@ fn b6_signature_is_invalid_in_a_committee_with_other_firms_or_limits() {
 fn b6_statement_of_another_epoch_is_invalid() {
     let fixture = Fixture::new();
     let batch = fixture.draft_first(1).edit_header(|fields| fields.epoch = 1).sign();
-    assert_eq!(batch.decode_frame(&fixture).unwrap_err(), PeerFault::Signature(NodeId(1)));
+    assert_eq!(batch.decode_frame(&fixture).unwrap_err(), PeerFault::UnknownEpoch(1));
 }
 
 #[test]

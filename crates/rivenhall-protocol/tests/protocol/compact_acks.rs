@@ -64,7 +64,12 @@ fn altered_byte_or_wrong_dictionary_gives_no_valid_ack() {
         for value in [4, 32, 255].into_iter().filter(|&value| value != second[index]) {
             let mut altered = second.to_vec();
             altered[index] = value;
-            assert!(decode_stream(&[&first, &altered]).is_err(), "byte {index} = {value}");
+            // An altered epoch is no fault, but gives no ack either.
+            let messages = decode_stream(&[&first, &altered]).unwrap_or_default();
+            assert!(
+                matches!(messages.get(1), None | Some(PeerMessage::Governance(_))),
+                "byte {index} = {value}"
+            );
         }
     }
 }

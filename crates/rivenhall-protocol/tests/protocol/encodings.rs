@@ -123,6 +123,14 @@ fn encodings_are_pinned() {
     let shard = range.compute_shard(NodeId(9), Protection::MerklePath, &large.committee);
     add_line("frame", "range", &encode_range(&range).to_frame());
     add_line("frame", "shard", &encode_shard(&shard, None).to_frame());
+    let governed = create_governed_fixture(4, 1);
+    let ballot =
+        GovernanceMessage::Ballot(approve_by_firms(&propose_window(&governed, 0, 64), &[0, 1]));
+    add_line("frame", "ballot", &PeerMessage::Governance(ballot.into()).to_frame());
+    let (succession, next) = governed.decide_change(change_window(64));
+    add_line("frame", "succession", &succession.to_frame());
+    add_line("frame", "final ack", &next.make_final(next.sign_ack(1, 1, &[], &[])).to_frame());
+    add_line("client", "history", &serde_json::to_vec(&HistoryFile::new(&next.committee)).unwrap());
     let mut state = DurableState::new(Arc::clone(&fixture.committee), NodeId(0));
     for (name, record) in create_records(&fixture) {
         add_line("record", name, &record.encode().to_frame());

@@ -18,7 +18,8 @@ pub(super) fn check_own_batch(history: &History, log: &LogModel, batch: &Verifie
         description(),
         describe_heights(&log.delivered)
     );
-    let window_end = log.delivered[log.node()] + history.committee.limits().window_batches;
+    let window_end =
+        log.delivered[log.node()] + log.replayed_state.committee().limits().window_batches;
     // S5 exempts the batch that opens an incarnation.
     let parent = history.batches.get(&header.parent).map(|parent| parent.header().incarnation);
     assert!(

@@ -61,6 +61,14 @@ fn check_votes(
     let certified = &mut history.certified[chain];
     *certified = height.max(*certified);
     let lowest = votes.iter().map(|(_, tip)| *tip).min_by_key(|tip| tip.height).unwrap_or_default();
+    let epoch = votes[0].0.epoch;
+    let is_in_epoch = |(statement, tip): &(&AckStatement, Tip)| {
+        let header_epoch = history.batches.get(&tip.digest).map(|known| known.header().epoch);
+        statement.epoch == epoch && !statement.is_final && header_epoch <= Some(epoch)
+    };
+    assert!(votes.iter().all(is_in_epoch), "M1, M5: {}", description());
+    let certified = history.certified_tips.entry((chain, epoch)).or_default();
+    *certified = std::cmp::max_by_key(*certified, lowest, |tip| tip.height);
     for signer in signers {
         let vote = history.certifying_votes.entry((signer, chain)).or_default();
         *vote = std::cmp::max_by_key(*vote, lowest, |tip| tip.height);

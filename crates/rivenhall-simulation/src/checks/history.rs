@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rivenhall_protocol::{
-    Committee, Cursor, Digest, Header, Height, Incarnation, MessageId, NodeId, Position, Tip,
+    Cursor, Digest, Header, Height, Incarnation, MessageId, NodeId, Position, SharedCommittee, Tip,
     VerifiedBatch,
 };
 
@@ -16,7 +16,7 @@ use crate::describe::describe_batch;
 pub(super) type StatementSlot = (&'static str, NodeId, Incarnation, u64);
 
 pub(crate) struct History {
-    pub(super) committee: Arc<Committee>,
+    pub(super) committee: SharedCommittee,
     /// Every batch that an honest node has stored, on any branch.
     pub(super) batches: BTreeMap<Digest, KnownBatch>,
     /// By chain, the digests of the batches that any honest node has delivered.
@@ -27,6 +27,8 @@ pub(crate) struct History {
     pub(super) released: Vec<Position>,
     /// By signer and chain, the highest batch that an honest node has certified with its vote.
     pub(super) certifying_votes: BTreeMap<(NodeId, NodeId), Tip>,
+    /// By chain and epoch, the highest batch of which an honest node has held a certificate.
+    pub(super) certified_tips: BTreeMap<(NodeId, u64), Tip>,
     /// By honest node and chain, the highest delivered height on any of its disks.
     pub(super) ever_delivered: Vec<Position>,
     /// By chain, the highest batch of which an honest node has shown a client anything.
@@ -74,13 +76,14 @@ impl KnownBatch {
 }
 
 impl History {
-    pub(crate) fn new(committee: Arc<Committee>) -> Self {
+    pub(crate) fn new(committee: SharedCommittee) -> Self {
         Self {
             batches: BTreeMap::new(),
             chains: vec![Vec::new(); committee.size()],
             certified: Position::zeroed(committee.size()),
             released: vec![Position::zeroed(committee.size()); committee.size()],
             certifying_votes: BTreeMap::new(),
+            certified_tips: BTreeMap::new(),
             ever_delivered: vec![Position::zeroed(committee.size()); committee.size()],
             shown: Position::zeroed(committee.size()),
             announcements: BTreeSet::new(),

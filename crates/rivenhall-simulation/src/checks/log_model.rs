@@ -74,8 +74,8 @@ impl LogModel {
     }
 
     pub(super) fn truncate(&mut self, record_count: usize) {
-        let empty =
-            Self::new(DurableState::new(self.replayed_state.committee().clone(), self.node()));
+        let genesis = self.replayed_state.committee().genesis().clone();
+        let empty = Self::new(DurableState::new(genesis.into(), self.node()));
         let records = std::mem::replace(self, empty).records;
         records.iter().take(record_count).for_each(|record| self.apply_record(record));
     }

@@ -9,7 +9,7 @@ const MAX_ACKS_PER_SIGNER: usize = 256;
 const MAX_OPENING_COUNT: usize = 8;
 
 pub(super) fn check_memory(world: &World, replica: &Replica, status: &Status) {
-    let (node, limits) = (status.node, world.committee.limits());
+    let (node, limits) = (status.node, world.committee.max_limits());
     let check_bound = |name: &str, value: usize, bound: usize| {
         assert!(value <= bound, "P7: {name} of node {node} is {value}; the bound is {bound}");
     };

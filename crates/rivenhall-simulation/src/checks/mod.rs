@@ -10,6 +10,7 @@ mod batches;
 mod confirmation_order;
 mod deliveries;
 mod durability;
+mod epochs;
 mod freshness;
 mod history;
 mod log_model;
@@ -27,6 +28,7 @@ use rivenhall_protocol::{DurableState, LogIndex, PeerMessage, Phase, Record, Rec
 use rivenhall_storage::{StorageError, StoreReader};
 
 pub(crate) use self::answers::{check_certificate, check_conflict, check_receipt, check_too_old};
+pub(crate) use self::epochs::record_committee;
 pub(crate) use self::freshness::ReceivedAcks;
 pub(crate) use self::history::History;
 pub(crate) use self::log_model::LogModel;
@@ -168,6 +170,7 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
         }
         Record::Ack(ack) if ack.signer() == log.node() => {
             acks::check_ack(history, log, ack, coverage);
+            epochs::check_ack(history, log, ack);
         }
         Record::Quorum(quorum) => {
             coverage.count("B5: quorum of acks");
@@ -233,6 +236,7 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
         Record::Recovery(RecoveryRecord::SettlementOverride) => {
             coverage.count("S7: settled by an operator");
         }
+        Record::Governance(record) => epochs::count_record(world, machine, record),
         Record::DiskLoss => shown::record_disk_loss(world, machine),
         Record::Recovery(RecoveryRecord::Truncation { chain, .. }) if *chain != log.node() => {
             coverage.count("B4: superseded batches dropped");

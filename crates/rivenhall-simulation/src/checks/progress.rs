@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use rivenhall_protocol::{Height, Position};
 
+use super::epochs::find_unfinished_change;
 use crate::clients::start_producer;
 use crate::describe::describe_heights;
 use crate::liar::Behavior;
@@ -36,6 +37,7 @@ fn poll_progress(world: &mut World, mut target: Option<Position>) {
         find_lagging_node(world, target)
             .or_else(|| find_lagging_subscriber(world, target))
             .or_else(|| find_stale_node(world))
+            .or_else(|| find_unfinished_change(world))
     });
     let Some(obstacle) = obstacle else {
         world.is_finished = true;

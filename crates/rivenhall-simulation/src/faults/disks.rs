@@ -45,7 +45,7 @@ fn reserve_disk_loss(world: &mut World, index: usize) -> Option<()> {
 pub(super) fn erase_disk(world: &mut World) -> Option<()> {
     let index = draw_victim(world);
     reserve_disk_loss(world, index)?;
-    let state = DurableState::new(world.committee.clone(), world.machines[index].node);
+    let state = DurableState::new(world.genesis.clone(), world.machines[index].node);
     replace_disk(world, index, MemoryFileSystem::new(), LogModel::new(state), DiskLoss::Evident);
     Some(())
 }

@@ -3,6 +3,7 @@
 mod absence;
 mod damage;
 mod disks;
+mod governance;
 pub(crate) mod liars;
 mod links;
 mod machines;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+pub(crate) use self::governance::ApprovalRecords;
 pub(crate) use self::links::{isolate_machine, reconnect_machine};
 use crate::random::{Draw, MILLISECOND};
 use crate::world::{World, trace};
@@ -42,6 +44,7 @@ pub(crate) const FAULTS: &[(&str, InjectFault)] = &[
     ("fault: damaged archive object", damage::damage_object),
     ("fault: unreachable archive", damage::interrupt_archive),
     ("fault: corrupted upload", damage::corrupt_upload),
+    ("fault: committee change", governance::propose_change),
     ("fault: twin", twins::start_twin),
     ("fault: twins change sides", twins::change_sides),
 ];
@@ -58,6 +61,7 @@ pub(crate) struct FaultMix {
 pub(crate) fn start_faults(world: &mut World) {
     liars::start_liars(world);
     disks::schedule_late_loss(world);
+    governance::schedule_changes(world);
     if world.config.has_absent_member {
         absence::schedule_absence(world);
     }

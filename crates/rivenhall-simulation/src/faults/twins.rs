@@ -17,7 +17,7 @@ pub(super) fn start_twin(world: &mut World) -> Option<()> {
         .filter(|node| world.network.twin_machines[node.index()].is_none())
         .choose(&mut world.random)?;
     let (original, twin) = (node.index(), world.machines.len());
-    let mut machine = Machine::new(&world.committee, node, true, &mut world.random);
+    let mut machine = Machine::new(&world.genesis, node, true, &mut world.random);
     machine.disk = world.machines[original].disk.copy_disk();
     // It only hides the other twin's statements, at which the replica would halt (S2).
     let members = world.config.faulty_nodes.iter().copied().collect();

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use rivenhall_protocol::{
-    Ack, Encoded, Height, Incarnation, IncarnationView, NodeId, Progress, Tip, TipEntry, TipStatus,
-    VerifiedAck, encode_ack,
+    Ack, AckTips, Encoded, Height, Incarnation, IncarnationView, NodeId, Progress, Tip, TipEntry,
+    TipStatus, VerifiedAck, encode_ack,
 };
 
 use super::Behavior;
@@ -16,6 +16,8 @@ use super::context::Context;
 /// What an ack states.
 #[derive(Clone, PartialEq)]
 struct Claims {
+    epoch: u64,
+    is_final: bool,
     tips: Vec<Tip>,
     progress: Progress,
     incarnations: BTreeMap<NodeId, Incarnation>,
@@ -31,6 +33,8 @@ impl Claims {
             ack.tips.iter_reports().filter(|it| is_listed(it.1)).map(|it| it.0).collect()
         };
         Self {
+            epoch: ack.statement.epoch,
+            is_final: ack.statement.is_final,
             tips: Vec::from_iter(ack.tips.iter_tips()),
             progress: Progress::clone(&ack.progress),
             incarnations: ack.statement.incarnations.0.iter().copied().collect(),
@@ -64,6 +68,10 @@ impl Claims {
         if context.should_lie(Behavior::ZeroProgress) {
             self.progress.delivered.fill(Height(0));
             self.progress.released.fill(Height(0));
+        }
+        if context.draw_lie(Behavior::FalseEpochs, 0.5) {
+            self.epoch = context.committee.epoch().saturating_sub(context.rng.random_range(0..=1));
+            self.is_final = context.rng.random();
         }
         if context.draw_lie(Behavior::FalseProgress, 0.5) {
             let index = context.draw_node().index();
@@ -158,7 +166,7 @@ pub(super) fn sign_own_reply(ack: &Ack, tip: Tip, context: &Context) -> Ack {
 fn sign_ack(signer: NodeId, counter: u64, claims: Claims, context: &Context) -> Ack {
     let Context { committee, key, .. } = context;
     let incarnations = IncarnationView(claims.incarnations.into_iter().collect());
-    let entries = Vec::from_iter(committee.node_ids().zip(claims.tips).map(|(chain, tip)| {
+    let tips = AckTips::from_iter(committee.node_ids().zip(claims.tips).map(|(chain, tip)| {
         let status = TipStatus {
             superseded_by: (claims.writer_incarnations.get(&chain).copied())
                 .max(Some(incarnations.get_incarnation(chain)))
@@ -168,5 +176,13 @@ fn sign_ack(signer: NodeId, counter: u64, claims: Claims, context: &Context) -> 
         };
         TipEntry { tip, status }
     }));
-    Ack::sign(signer, counter, incarnations, entries, claims.progress, committee, key)
+    let committee = committee.get_committee(claims.epoch).expect("the epoch is decided");
+    Ack::sign_in_epoch(
+        (committee, claims.is_final),
+        signer,
+        counter,
+        incarnations,
+        (tips, claims.progress),
+        key,
+    )
 }

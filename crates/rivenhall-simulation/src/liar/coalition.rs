@@ -55,6 +55,8 @@ define_behaviors! {
     ZeroProgress,
     /// Names incarnations that were never announced, and omits those that were.
     FalseIncarnations,
+    /// Signs acks of any decided epoch, final or not, and so votes after its final ack.
+    FalseEpochs,
     /// Tells a node that checks its disk or recovers that it holds and has acked nothing, or that a
     /// chain is forked. Reports the lowest or highest possible number in a number check.
     FalseReplies,

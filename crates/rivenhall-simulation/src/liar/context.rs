@@ -2,12 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rivenhall_protocol::{
-    Batch, Committee, Encoded, Height, Incarnation, NodeId, SigningKey, encode_batch,
+    Batch, Encoded, Height, Incarnation, NodeId, SharedCommittee, SigningKey, encode_batch,
 };
 
 use super::{Behavior, Coalition};
@@ -18,7 +17,7 @@ const DELAY_RANGE_MS: Range<u64> = 100..950;
 const MAX_DELAYED_FRAMES: usize = 1 << 14;
 
 pub(super) struct Context {
-    pub(super) committee: Arc<Committee>,
+    pub(super) committee: SharedCommittee,
     pub(super) node: NodeId,
     pub(super) key: SigningKey,
     /// The highest own incarnation that the liar or its replica has announced.
@@ -36,7 +35,7 @@ pub(super) struct Context {
 
 impl Context {
     pub(super) fn new(
-        committee: Arc<Committee>,
+        committee: SharedCommittee,
         node: NodeId,
         key: SigningKey,
         coalition: Coalition,

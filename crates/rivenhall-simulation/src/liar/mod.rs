@@ -21,8 +21,8 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rivenhall_protocol::{
-    Committee, Encoded, FetchKind, Header, NodeId, NumberCheck, PeerMessage, RangeResponse,
-    RecoveryMessage, SigningKey, SnapshotMessage,
+    Encoded, FetchKind, Header, NodeId, NumberCheck, PeerMessage, RangeResponse, RecoveryMessage,
+    SharedCommittee, SigningKey, SnapshotMessage,
 };
 
 use self::acks::AckForger;
@@ -44,7 +44,7 @@ pub struct Liar {
 
 impl Liar {
     pub fn new(
-        committee: Arc<Committee>,
+        committee: SharedCommittee,
         node: NodeId,
         key: SigningKey,
         coalition: Coalition,

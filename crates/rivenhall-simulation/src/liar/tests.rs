@@ -1,6 +1,6 @@
 use rivenhall_protocol::{
-    Ack, Batch, BatchBuilder, Certificate, HeaderFields, IncarnationView, Limits, Member, Message,
-    Position, Progress, RelayRequest, Tip, encode_batch, encode_certificate,
+    Ack, Batch, BatchBuilder, Certificate, Committee, HeaderFields, IncarnationView, Limits,
+    Member, Message, Position, Progress, RelayRequest, Tip, encode_batch, encode_certificate,
 };
 
 use super::*;
@@ -57,7 +57,8 @@ fn start_equivocation() -> (Liar, NodeId, Batch) {
         public_key: create_key(NodeId(node)).public_key(),
     };
     let members = (0..NODE_COUNT as u16).map(create_member).collect();
-    let committee = Arc::new(Committee::new(members, Limits::default()).unwrap());
+    let committee =
+        SharedCommittee::new(Committee::new(members, Limits::default()).unwrap().into());
     let behaviors = [(Behavior::Equivocate, Duration::ZERO)].into();
     let coalition = Coalition { members: [LIAR].into(), behaviors, seed: 0 };
     let victim = coalition.select_victims(committee.node_ids(), 1).pop_first().unwrap();

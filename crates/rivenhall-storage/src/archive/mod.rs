@@ -31,8 +31,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rivenhall_protocol::{
-    ArchiveStatus, BatchId, Certificate, Committee, Cursor, Digest, DurableState, Encoded,
-    LogIndex, Patch, Position, Refetched, SigningKey,
+    ArchiveStatus, BatchId, Certificate, Cursor, Digest, DurableState, Encoded, LogIndex, Patch,
+    Position, Refetched, SharedCommittee, SigningKey,
 };
 
 pub use self::archiver::Archiver;
@@ -114,7 +114,7 @@ impl ArchiveContext {
 /// The state that the archiver shares with readers. No lock is held during a request.
 pub(crate) struct Archive {
     objects: Objects,
-    committee: Arc<Committee>,
+    committee: SharedCommittee,
     secret: Digest,
     /// The ID that the archive gets if it has none.
     new_id: Digest,

@@ -84,7 +84,7 @@ impl IndexRebuild {
         Self {
             numbers: first_number..=generation.last_number,
             next_batches: next_batches.collect(),
-            redelivery: Some(Redelivery::new(committee.clone(), start.to_position(committee))),
+            redelivery: Some(Redelivery::new(Arc::clone(committee), start.to_position(committee))),
             generation,
             start,
         }

@@ -139,7 +139,7 @@ impl Maintainer {
 
     /// A carry file may copy a whole segment, and a batch above the segment size is a segment.
     pub(super) fn get_carry_reserve_bytes(&self, budget_bytes: u64) -> u64 {
-        let batch_bytes = self.store.committee.limits().max_batch_bytes as u64;
+        let batch_bytes = self.store.committee.max_limits().max_batch_bytes as u64;
         batch_bytes.min(budget_bytes / MIN_BATCH_COUNT).max(self.store.get_segment_bytes())
     }
 }

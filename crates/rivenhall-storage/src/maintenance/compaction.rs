@@ -276,7 +276,7 @@ impl Maintainer {
         floor: ChainProgress,
     ) -> Result<Vec<RangeId>> {
         let mut missing = Vec::new();
-        let max_range_length = self.store.committee.limits().window_batches as u64;
+        let max_range_length = self.store.committee.max_limits().window_batches as u64;
         let mut min_last_height = floor.closed_height.0;
         for number in (self.compaction.intact_counts[chain.index()]..floor.closed_range_count).rev()
         {

@@ -150,7 +150,7 @@ impl Scrubber {
     pub(super) fn report_damage(&mut self, step: &Step, report: &mut MaintenanceReport) {
         let store = &step.reader.store;
         let queues = || list_queues(store);
-        let max_range_length = store.committee.limits().window_batches;
+        let max_range_length = store.committee.max_limits().window_batches;
         let may_be_unstable =
             |id: BatchId| id.height + (max_range_length - 1) > step.stable[id.chain];
         report

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use rivenhall_protocol::{
-    Batch, Cursor, Delivery, Encoded, LogIndex, NodeId, Record, VerifiedBatch,
+    Batch, Cursor, Delivery, Encoded, LogIndex, NodeId, Record, SharedCommittee, VerifiedBatch,
 };
 
 pub use self::delivered_batch::{DeliveredBatch, StoredBatch};
@@ -62,6 +62,11 @@ impl StoreReader {
     /// A reader that fails with [`StorageError::NotLocal`] instead of waiting for the archive.
     pub fn to_local(&self) -> Self {
         Self { slowest_medium: Medium::Disk, ..self.clone() }
+    }
+
+    /// The latest committee in the log. A replica knows every epoch of it, so decoders use it too.
+    pub fn committee(&self) -> &SharedCommittee {
+        &self.store.committee
     }
 
     /// Ends maintenance steps, queries and uploads for a shutdown: from now on, all readers of this

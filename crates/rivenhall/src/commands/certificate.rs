@@ -6,10 +6,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
 use clap::Subcommand;
-use rivenhall_api::{CommitteeFile, read_text};
+use rivenhall_api::read_text;
 use rivenhall_protocol::{Committee, MessageCertificate, MessageId};
 
-use crate::arguments::ProfileArgument;
+use crate::arguments::{CommitteeArguments, ProfileArgument};
 use crate::input::{Framing, PayloadReader};
 use crate::output::{format_table, print_line};
 
@@ -27,9 +27,8 @@ pub(crate) enum Command {
     },
     /// Verify a certificate offline; the exit status is 0 only if it is valid
     Verify {
-        /// The committee file, from a source that you trust
-        #[arg(long, value_name = "FILE")]
-        committee: PathBuf,
+        #[command(flatten)]
+        committee: CommitteeArguments,
         /// Also verify that this file is the certified payload, byte for byte
         #[arg(long, value_name = "FILE")]
         payload: Option<PathBuf>,
@@ -45,7 +44,7 @@ pub(super) async fn run(command: Command) -> Result<()> {
             print_line(serde_json::to_string_pretty(&certificate)?)
         }
         Command::Verify { committee, payload, certificate_file } => {
-            let (_, committee) = CommitteeFile::load_with_committee(committee)?;
+            let committee = committee.load_committee()?;
             verify_certificate(&committee, &certificate_file, payload.as_deref())
         }
     }
@@ -61,6 +60,7 @@ fn verify_certificate(
             format!("{} is not a certificate from `rivenhall certificate get`", path.display())
         })?;
     certificate.verify(committee).with_context(|| format!("{} is invalid", path.display()))?;
+    let committee = certificate.get_committee(committee)?;
     let payload_result = match payload_path {
         Some(payload_path) => {
             // Flattened to text, because an oversized payload is no refused publish here.
@@ -79,6 +79,7 @@ fn verify_certificate(
         format!("Requires:\t{}", if requires.is_empty() { "-".into() } else { requires.join(" ") }),
         format!("Fingerprint:\t{}", certificate.fingerprint),
         format!("Committee:\t{}", certificate.committee_digest),
+        format!("Epoch:\t{}", committee.epoch()),
         format!("Payload:\t{payload_result}"),
     ]);
     let (id, quorum, size) = (certificate.id, committee.quorum(), committee.size());
@@ -90,7 +91,7 @@ fn verify_payload_file(
     certificate: &MessageCertificate,
     path: &Path,
 ) -> Result<()> {
-    let (file, limits) = (BufReader::new(File::open(path)?), committee.limits());
+    let (file, limits) = (BufReader::new(File::open(path)?), committee.max_limits());
     let payload =
         PayloadReader::new(file, Framing::Whole, limits.max_payload_bytes).read_payload()?;
     Ok(certificate.verify_payload(&payload.unwrap_or_default())?)

@@ -10,9 +10,10 @@ use rivenhall_api::{CommitteeFile, load_toml};
 use rivenhall_node::provision::{AssembledCommittee, MemberFile};
 use rivenhall_protocol::Committee;
 
+use super::governance;
 use crate::output::{format_table, print_line};
 
-/// Assemble or inspect a committee file
+/// Assemble or inspect a committee file, or change a running committee
 #[derive(Subcommand)]
 pub(crate) enum Command {
     /// Combine the firms' member files into a committee file
@@ -42,14 +43,17 @@ pub(crate) enum Command {
         #[arg(long, value_name = "MEMBER_FILE")]
         member: Option<PathBuf>,
     },
+    #[command(flatten)]
+    Governance(governance::Command),
 }
 
-pub(super) fn run(command: Command) -> Result<()> {
+pub(super) async fn run(command: Command) -> Result<()> {
     match command {
         Command::Assemble { members, output, limits } => {
             assemble_committee(&members, &output, limits)
         }
         Command::Check { file, member } => check_committee(&file, member),
+        Command::Governance(command) => governance::run(command).await,
     }
 }
 
@@ -62,8 +66,9 @@ fn assemble_committee(
     let existing = existing.transpose().context("--output exists, and is not a committee file")?;
     let limits = limits_path.map(load_toml).transpose()?;
     let limits = limits.or_else(|| existing.as_ref().map(|(file, _)| file.limits.clone()));
-    let assembled = AssembledCommittee::new(member_paths, limits.unwrap_or_default())?;
+    let mut assembled = AssembledCommittee::new(member_paths, limits.unwrap_or_default())?;
     if let Some((_, existing)) = existing {
+        assembled = assembled.omit_added_keys(&existing)?;
         ensure!(
             existing.digest() == assembled.committee.digest(),
             "--output {} has other signing keys, firms or limits, and its nodes could not use the \

@@ -4,10 +4,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Subcommand;
-use rivenhall_api::{CommitteeFile, read_text};
+use rivenhall_api::read_text;
 use rivenhall_protocol::{Committee, EquivocationProof, NodeId};
 
-use crate::arguments::ProfileArgument;
+use crate::arguments::{CommitteeArguments, ProfileArgument};
 use crate::output::{format_table, print_line};
 
 /// Export or verify the proof that a node signed two conflicting batches
@@ -24,9 +24,8 @@ pub(crate) enum Command {
     },
     /// Verify evidence offline; the exit status is 0 only if it is valid
     Verify {
-        /// The committee file, from a source that you trust
-        #[arg(long, value_name = "FILE")]
-        committee: PathBuf,
+        #[command(flatten)]
+        committee: CommitteeArguments,
         /// The output of `rivenhall evidence export`
         evidence_file: PathBuf,
     },
@@ -39,7 +38,7 @@ pub(super) async fn run(command: Command) -> Result<()> {
             print_line(serde_json::to_string_pretty(&proof)?)
         }
         Command::Verify { committee, evidence_file } => {
-            let (_, committee) = CommitteeFile::load_with_committee(committee)?;
+            let committee = committee.load_committee()?;
             verify_evidence(&committee, &evidence_file)
         }
     }

@@ -28,6 +28,10 @@ pub(crate) enum Command {
     },
     /// Generate a node's keys and node.toml in DIR/node-ID, and add it to DIR/member.toml
     Node(NodeArguments),
+    /// Generate DIR/governance.key, with which the firm approves committee changes
+    ///
+    /// Its public key goes into DIR/member.toml. No node needs the private key, so keep it offline.
+    Governance(FirmArgument),
 }
 
 #[derive(Args)]
@@ -66,6 +70,14 @@ pub(super) fn run(command: Command) -> Result<()> {
             ))
         }
         Command::Node(arguments) => generate_node(arguments),
+        Command::Governance(firm) => {
+            let firm = firm.open_directory()?;
+            let key = firm.generate_governance_key()?;
+            print_line(format_args!(
+                "added governance_key {key} to {}",
+                firm.member_path().display()
+            ))
+        }
     }
 }
 

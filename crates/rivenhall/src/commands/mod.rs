@@ -10,6 +10,7 @@ mod demo;
 mod dev;
 mod digest;
 mod evidence;
+mod governance;
 mod keygen;
 mod node;
 mod producer;
@@ -81,7 +82,7 @@ impl Command {
             Self::Retention(command) => retention::run(command).await,
             Self::Certificate(command) => certificate::run(command).await,
             Self::Evidence(command) => evidence::run(command).await,
-            Self::Committee(command) => committee::run(command),
+            Self::Committee(command) => committee::run(command).await,
             Self::Keygen(command) => keygen::run(command),
             Self::Client(command) => client::run(command),
             Self::Tls(command) => tls::run(command),

@@ -9,7 +9,7 @@ use clap::Args;
 use rivenhall_api::{ArchiveReport, MemberReport, StatusReport};
 
 use crate::arguments::ProfileArgument;
-use crate::output::{format_table, print_line};
+use crate::output::{format_epoch, format_list, format_table, print_line};
 
 const MEMBER_HEADER: &str = "NODE\tFIRM\tCONNECTION\tREGION\tROUND TRIP\tLAG\tDELIVERED\tPENDING\tCONFLICTS\tFAULTS\tVERSION";
 
@@ -59,6 +59,7 @@ fn format_summary(report: &StatusReport) -> String {
         format!("Equivocated:\t{}", format_members(|member| member.equivocating)),
         format!("Warnings:\t{}", format_lines(report.warnings.iter().cloned())),
         format!("Committee:\t{}", report.committee_digest),
+        format!("Epoch:\t{}", format_epoch(report.epoch, report.decided_epoch)),
         format!("TLS expiry:\t{}", humantime::format_rfc3339_seconds(expiry)),
         format!("Delivered:\t{}", report.delivered_count),
         format!("Cursor:\t{}", report.cursor),
@@ -119,10 +120,6 @@ fn format_member_row(member: &MemberReport) -> String {
         member.version.clone().unwrap_or("-".to_owned()),
     ]
     .join("\t")
-}
-
-fn format_list(items: impl Iterator<Item = String>) -> String {
-    items.reduce(|list, item| format!("{list}, {item}")).unwrap_or("-".to_owned())
 }
 
 fn format_lines(lines: impl Iterator<Item = String>) -> String {

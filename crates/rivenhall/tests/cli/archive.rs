@@ -47,6 +47,9 @@ fn format_s3_table(port: u16) -> String {
 async fn check_archive(table: &str) {
     let cluster = Cluster::start_in(generate_workspace(table).await).await;
     let line = "x".repeat(200_000) + "\n";
+    // The archive holds batches of two epochs.
+    cluster.publish("node-0", "--producer payments --lines", &line).await.expect_success();
+    cluster.change_limits(1, "limits.window_batches = 200").await;
     cluster.write_file("input", line.repeat(MESSAGE_COUNT));
     cluster
         .publish("node-0", "--producer payments --timeout 1h --lines input", "")

@@ -12,6 +12,7 @@ mod deployment;
 mod dev;
 mod evidence;
 mod freshness;
+mod governance;
 mod host;
 mod monitoring;
 mod node;

@@ -171,3 +171,18 @@ async fn equivocation_is_exported_and_an_orphaned_cursor_entry_is_removed() {
     let expected = ["valid: node 3 signed two", "to 3:1000000 are orphaned", r#""payload":"2""#];
     run_section(&workspace, "Compromised node", scenario, &expected).await;
 }
+
+#[tokio::test]
+async fn limit_is_changed() {
+    let scenario = "
+        start_nodes 0 1 2 3
+        seq 1 | publish_lines
+        run_block_1
+        FIRM_DIRECTORY=firm-0 run_block_2
+        FIRM_DIRECTORY=firm-1 PROFILE=node-2/client.toml run_block_2
+        wait_for_status 0 '^Epoch: +1$'
+        seq 2 | publish_lines";
+    let expected =
+        ["max_payload_bytes from 1048576 to 65536", "Not approved by: firm-1", r#""id":"0:2""#];
+    run_section(&Workspace::generate().await, "Changing the committee", scenario, &expected).await;
+}

@@ -102,7 +102,7 @@ function renderHeader({ status, conditions }) {
     : isDegraded ? ["Degraded", "warning"]
     : ["Healthy", "good"];
   renderState(label, tone);
-  const committee = `committee ${status.committee_digest.slice(0, 8)}`;
+  const committee = `committee ${status.committee_digest.slice(0, 8)} · epoch ${status.epoch}`;
   updateSection("identity", [`${formatMember(status)} · v${status.version} · ${committee}`]);
   updateSection("updated", [`Updated ${formatTime(sampledAtMs)} UTC`]);
   renderConditions(conditions, tone);

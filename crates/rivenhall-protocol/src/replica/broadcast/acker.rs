@@ -49,7 +49,10 @@ impl Acker {
         if let Some(record) = state.create_first_confirmation() {
             outbox.append_record(state, record);
         }
-        let get_max_cost = |chain| pacer.throttle.get_max_cost(chain);
+        let is_final = state.has_epoch_ended();
+        // M6: no throttle delays the cover of the final acks.
+        let get_max_cost =
+            |chain| if is_final { u64::MAX } else { pacer.throttle.get_max_cost(chain) };
         // A tip that returns to its last acked value after a truncation needs a record too.
         let has_moved = state.extend_acked_tips(
             get_max_cost,
@@ -60,6 +63,9 @@ impl Acker {
         let newest = newest.filter(|ack| {
             state.list_tip_entries().eq(ack.tips.iter())
                 && ack.statement.incarnations == state.get_incarnation_view()
+                && (ack.statement.epoch, ack.statement.is_final)
+                    == (state.entered_committee().epoch(), is_final)
+                && ack.progress.status.vote == state.governance().get_vote()
         });
         let report =
             newest.filter(|ack| state.delivered_heights().eq(ack.progress.delivered.values()));
@@ -88,13 +94,13 @@ fn sign_ack(
     state: &mut DurableState,
     outbox: &mut Outbox,
 ) -> Arc<VerifiedAck> {
-    let tips = state.list_tip_entries();
+    let tips = state.list_tip_entries().collect();
     let (counter, incarnations) = (state.ack_counter() + 1, state.get_incarnation_view());
     let delivered = state.delivered_heights().collect();
     let released = state.released_heights().clone();
     let progress = Progress { delivered, released, status: state.get_signer_status() };
-    let ack =
-        Ack::sign(state.node(), counter, incarnations, tips, progress, state.committee(), key);
+    let epoch = (state.entered_committee(), state.has_epoch_ended());
+    let ack = Ack::sign_in_epoch(epoch, state.node(), counter, incarnations, (tips, progress), key);
     let ack = Arc::new(VerifiedAck(ack));
     let index = outbox.append_record(state, Record::Ack(Arc::clone(&ack)));
     tally.insert_ack(Arc::clone(&ack), Some(index));

@@ -46,6 +46,7 @@ impl WorkList {
             | Record::Showing(_)
             | Record::Evidence(_)
             | Record::Abandonment { .. }
+            | Record::Governance(_)
             | Record::ProducerExpiry(_)
             | Record::DiskLoss
             | Record::Hold(_) => {}

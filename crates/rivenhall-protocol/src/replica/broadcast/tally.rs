@@ -26,8 +26,8 @@ pub(crate) struct Tally {
     reports: ReportCounters,
     /// B10 asks about higher heights than B9, so it has its own windows.
     early_reports: ReportCounters,
-    /// What those four have counted for: the sum of the known incarnations, which only rise, the
-    /// excluded nodes, and this node's report.
+    /// What those four have counted for: the sum of the epoch and the known incarnations, which only
+    /// rise, the excluded nodes, and this node's report.
     incarnation_sum: u128,
     excluded: Vec<NodeId>,
     own_report: OwnReport,
@@ -57,9 +57,11 @@ impl Tally {
         }
     }
 
-    /// B8: an announcement or its timeout changes which acks count, on every chain.
+    /// B8, M6: an announcement, its timeout or a new epoch changes which acks count, on every chain.
     fn update_incarnations(&mut self, excluded: &[NodeId], state: &DurableState) {
-        let incarnation_sum = state.announcements().map(|it| u128::from(it.incarnation.0)).sum();
+        let incarnations = state.announcements().map(|it| it.incarnation.0);
+        let incarnation_sum =
+            incarnations.chain([state.entered_committee().epoch()]).map(u128::from).sum();
         if (incarnation_sum, excluded) != (self.incarnation_sum, &self.excluded) {
             (self.incarnation_sum, self.excluded) = (incarnation_sum, excluded.to_vec());
             self.queues.clear_checks();
@@ -216,7 +218,7 @@ impl Tally {
                 (signer != state.node() && is_compatible).then(|| Arc::clone(&ack.progress))
             });
             let own_count = usize::from(has_own_report && !excluded.contains(&state.node()));
-            counter.count_reports(chain, height) + own_count >= state.committee().quorum()
+            counter.count_reports(chain, height) + own_count >= state.entered_committee().quorum()
         };
         list_exclusions(recent_announcers).any(|excluded| {
             has_quorum(excluded, true)

@@ -100,7 +100,7 @@ impl ChainVotes {
     }
 
     /// R4: removes the votes of acks that have left their queue, and those that a later ack repeats
-    /// with the same incarnations.
+    /// with the same epoch and incarnations.
     fn prune_votes(&mut self, queues: &mut AckQueues, node_count: usize) {
         (0..self.buffers.len()).for_each(|index| self.flush_buffer(index));
         // By signer: the tip and the statement of its last kept vote.
@@ -112,7 +112,9 @@ impl ChainVotes {
                     let statement = queued.ack.statement.clone();
                     let later = kept[id.signer().index()].replace((*key, statement.clone()));
                     later.is_none_or(|it| {
-                        it.0 != *key || it.1.incarnations != statement.incarnations
+                        it.0 != *key
+                            || (it.1.epoch, &it.1.incarnations)
+                                != (statement.epoch, &statement.incarnations)
                     })
                 })
             });
@@ -168,7 +170,7 @@ impl VoteIndex {
         for ((votes, tip), index) in self.chains.iter_mut().zip(ack.tips.iter_tips()).zip(0..) {
             let chain = NodeId(index);
             let is_report = reports.next_if(|report| report.0 == chain).is_some();
-            if is_report || tip.height <= votes.certified_height {
+            if is_report || ack.statement.is_final || tip.height <= votes.certified_height {
                 continue;
             }
             votes.insert_vote(tip, id);
@@ -214,8 +216,15 @@ impl VoteIndex {
         state: &DurableState,
     ) -> Option<Vec<(Height, AckId)>> {
         let (votes, quorum) = (&mut self.chains[sender.index()], self.quorum);
-        let list_stored =
-            || state.get_chain(sender).uncertified_batches().map(|it| it.header.tip());
+        // M1: a certificate has no header of a later epoch than its acks, and is within their limit.
+        let committee = state.entered_committee();
+        let list_stored = || {
+            let batches = state
+                .get_chain(sender)
+                .uncertified_batches()
+                .take(committee.max_certificate_headers());
+            batches.take_while(|it| it.header.epoch <= committee.epoch()).map(|it| it.header.tip())
+        };
         for tip in list_stored().take(votes.buffers.len()) {
             votes.flush_buffer(votes.get_buffer_index(tip.height));
         }

@@ -336,7 +336,8 @@ impl GapFetcher {
 
     /// Keeps the offers that may be requested now, for a gap of this `age`.
     fn select_offers(&self, offers: &mut Vec<Offer>, age: Duration, view: View, outbox: &Outbox) {
-        let (chain, limits) = (view.state.get_chain(self.chain), view.state.committee().limits());
+        let (chain, limits) =
+            (view.state.get_chain(self.chain), view.state.committee().max_limits());
         let has_capacity = self.get_height(view)
             <= chain.delivered_height() + limits.window_batches
             && match self.kind {
@@ -448,7 +449,7 @@ impl GapFetcher {
             FetchKind::Batches => view.intake.holds_height(self.chain, it, view.state),
             FetchKind::Certificate => it <= height,
         };
-        let window_batches = view.state.committee().limits().window_batches;
+        let window_batches = view.state.committee().max_limits().window_batches;
         let full_bytes = attempt.stored_bytes + FetchResponse::MAX_BYTES as u64;
         let is_complete = fetch.list_heights().take(window_batches).all(is_held)
             || view.state.get_chain(self.chain).stored_bytes() >= full_bytes;

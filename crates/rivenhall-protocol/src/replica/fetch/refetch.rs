@@ -132,7 +132,7 @@ impl Attempt {
         // A peer can inflate its round trip without limit.
         let round_trip = view.peers[peer].round_trip.unwrap_or_default().min(REQUEST_TIMEOUT);
         self.timeout = view.now + PEER_TIMEOUT + round_trip;
-        let limits = view.state.committee().limits();
+        let limits = view.state.committee().max_limits();
         // Below its retention floor, a peer may have a proof only for the end of a range (G2).
         let extra_count = if self.asked_peers.len() == 1 { 0 } else { limits.window_batches - 1 };
         // The certificate is first, so that an equivocating sender cannot displace the right batch.

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use crate::crypto::SigningKey;
+use crate::membership::limits::Limits;
 use crate::state::DurableState;
 use crate::types::batch::{BatchBuilder, VerifiedBatch};
 use crate::types::header::HeaderFields;
@@ -72,7 +73,10 @@ impl<'a> Draft<'a> {
             // B2
             max_body_bytes: limits.max_batch_bytes.min(free_bytes),
             split_bytes: usize::MAX,
-            is_full: free_bytes == 0 || chain.pending_count() >= limits.window_batches,
+            // M5: peers that lack the succession would drop the batch.
+            is_full: free_bytes == 0
+                || chain.pending_count() >= limits.window_batches
+                || state.has_epoch_ended(),
         }
     }
 
@@ -161,6 +165,7 @@ impl<'a> Draft<'a> {
             return Decision::Wait(RefusalReason::NumberUnconfirmed);
         }
         match self.count_admissible(submission) {
+            (0, Some(reason @ RefusalReason::PayloadTooLarge { .. })) => Decision::Refuse(reason),
             (0, Some(reason)) => Decision::Wait(reason),
             (count, _) => Decision::Admit(self.admit_messages(submission, count)),
         }
@@ -180,9 +185,14 @@ impl<'a> Draft<'a> {
 
     /// How many leading messages can enter the batch, and what stops the next one.
     fn count_admissible(&mut self, submission: &Submission) -> (usize, Option<RefusalReason>) {
-        let max_count = self.state.committee().limits().max_batch_messages;
+        let Limits { max_batch_messages: max_count, max_payload_bytes, .. } =
+            *self.state.committee().limits();
         let mut body_bytes = self.builder.body_bytes();
         for (index, message) in submission.messages.iter().enumerate() {
+            // M1: the limit may have fallen since the message was validated.
+            if message.payload_bytes > max_payload_bytes {
+                return (index, Some(RefusalReason::PayloadTooLarge { max_payload_bytes }));
+            }
             // D5
             let is_missing = |requirement: &&Requirement| {
                 let Requirement { firm, producer, producer_sequence } = requirement;

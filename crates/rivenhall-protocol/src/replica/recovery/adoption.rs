@@ -4,29 +4,26 @@
 //! Whatever this node helped to certify before it lost its disk, an honest member of that quorum
 //! has acked too. So tips that cover the quorum's contradict no forgotten ack that matters.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::QUERY_INTERVAL;
-use super::coverage::{Report, is_reply};
-use super::exchange::{ANNOUNCEMENT_INTERVAL, Exchange, send_announcement};
+use super::coverage::{Reports, is_reply};
+use super::exchange::{ANNOUNCEMENT_INTERVAL, send_announcement};
 use super::settlement::Settlement;
 use crate::crypto::SigningKey;
 use crate::replica::broadcast::intake;
-use crate::replica::broadcast::lineage::Lineage;
 use crate::replica::broadcast::tally::Tally;
 use crate::replica::outbox::Outbox;
 use crate::state::record::Record;
-use crate::state::{DurableState, RecoveryRecord};
-use crate::types::ack::{Ack, ReleaseProof};
-use crate::types::header::{Slot, Tip};
+use crate::state::{DurableState, GovernanceRecord, RecoveryRecord};
+use crate::types::ack::{Ack, ReleaseProof, VerifiedAck};
+use crate::types::header::Tip;
 use crate::types::ids::{Incarnation, NodeId};
 use crate::types::incarnation::{Announcement, SignedAnnouncement};
 use crate::types::output::{Outgoing, Output};
 use crate::types::progress::Progress;
 use crate::wire::PeerMessage;
-use crate::wire::recovery_message::{AncestorQuery, RecoveryMessage};
+use crate::wire::recovery_message::RecoveryMessage;
 
 /// A scan compares every peer's tips with this node's.
 const SCAN_INTERVAL: Duration = Duration::from_millis(50);
@@ -43,8 +40,7 @@ pub(super) struct Adoption {
     last_announced: Option<Incarnation>,
     announce_at: Duration,
     scan_at: Duration,
-    query_at: Duration,
-    reports: BTreeMap<NodeId, Report>,
+    pub(super) reports: Reports,
     covered_count: usize,
 }
 
@@ -66,48 +62,6 @@ impl Adoption {
         self.covered_count
     }
 
-    pub(super) fn handle_opening(
-        &mut self,
-        chain: NodeId,
-        incarnation: Incarnation,
-        parent_slot: Slot,
-    ) {
-        self.reports.values_mut().for_each(|it| it.handle_opening(chain, incarnation, parent_slot));
-    }
-
-    pub(super) fn handle_ancestor(&mut self, peer: NodeId, query: AncestorQuery, tip: Tip) {
-        if let Some(report) = self.reports.get_mut(&peer) {
-            report.handle_ancestor(query, tip);
-        }
-    }
-
-    /// S4: asks about every report that is not covered. `lineages` is indexed by chain.
-    pub(super) fn send_queries(
-        &mut self,
-        now: Duration,
-        lineages: &[Lineage],
-        exchange: &mut Exchange,
-        state: &DurableState,
-        outbox: &mut Outbox,
-    ) {
-        if now < self.query_at {
-            return;
-        }
-        self.query_at = now + QUERY_INTERVAL;
-        // These openings may have arrived before a report, or before a restart.
-        for (chain, lineage) in state.committee().node_ids().zip(lineages) {
-            for (incarnation, parent_slot) in lineage.list_openings(state.get_chain(chain)) {
-                self.handle_opening(chain, incarnation, parent_slot);
-            }
-        }
-        for (&peer, report) in &mut self.reports {
-            if !report.update_coverage(state) {
-                exchange.schedule_request(peer);
-                report.send_queries(state, outbox);
-            }
-        }
-    }
-
     /// Returns the final announcement once the recovery has ended.
     pub(super) fn advance(
         &mut self,
@@ -122,6 +76,7 @@ impl Adoption {
         adopt_tips(tally, state, outbox);
         let highest = state.get_incarnation(state.node());
         self.announcement.take_if(|announcement| announcement.incarnation < highest);
+        self.reports.remove_earlier_epochs(state.committee().epoch());
         let peers = state.committee().node_ids();
         let report_count = peers.filter(|&peer| self.has_report(peer, tally, state)).count();
         let quorum = state.committee().quorum();
@@ -165,21 +120,18 @@ impl Adoption {
         self.announce_at = now;
     }
 
-    /// Whether an ack of `peer` names this node's incarnation and satisfies B8. If that incarnation is
+    /// Whether an ack of `peer` names this node's incarnation, and satisfies B8 and M10. If that incarnation is
     /// the final one, the ack must also be covered.
     fn has_report(&mut self, peer: NodeId, tally: &Tally, state: &DurableState) -> bool {
-        let Some(newest) = tally.get_newest_ack(peer).filter(|ack| is_reply(ack, state)) else {
+        let is_usable = |ack: &VerifiedAck| is_reply(ack, state) && !ack.statement.is_final;
+        let Some(newest) = tally.get_newest_ack(peer).filter(|ack| is_usable(ack)) else {
             return false;
         };
-        let create_report = || Report::new(Arc::clone(newest), state);
-        let report = self.reports.entry(peer).or_insert_with(create_report);
-        if report.is_outdated(newest, state) {
-            *report = create_report();
-        }
-        match self.announcement {
-            Some(_) => report.update_coverage(state),
-            None => state.is_current(&report.ack.statement),
-        }
+        let report = self.reports.insert_ack(newest, |ack| !is_usable(ack), state);
+        // M10: the lost disk may have accepted a change, or named an attempt.
+        let has_proofs = state.governance().covers_vote(report.ack.progress.status.vote);
+        state.is_current(&report.ack.statement)
+            && (self.announcement.is_none() || (has_proofs && report.update_coverage(state)))
     }
 }
 
@@ -216,6 +168,10 @@ fn adopt_tips(tally: &Tally, state: &mut DurableState, outbox: &mut Outbox) {
 }
 
 fn complete_recovery(state: &mut DurableState, outbox: &mut Outbox) {
+    // M10: repeating any approved change is safe, because none differs from an earlier decision (M4).
+    if state.governance().approved.is_some() {
+        outbox.append_record(state, Record::Governance(GovernanceRecord::Accept.into()));
+    }
     if !state.unreported_chains().is_empty() {
         outbox.append_record(state, Record::Recovery(RecoveryRecord::Unreported([].into())));
     }

@@ -1,10 +1,11 @@
 //! Decides whether this node may sign: it checks the disk against what peers hold (S2), and
-//! recovers if the disk lacks something (S3 to S5).
+//! recovers if the disk lacks something (S3 to S5). It enters a new epoch in the same way (M6).
 
 mod adoption;
 mod announcers;
 mod conflicts;
 mod coverage;
+mod entry;
 mod exchange;
 mod settlement;
 
@@ -15,6 +16,8 @@ use std::time::Duration;
 use self::adoption::Adoption;
 use self::announcers::Announcers;
 use self::conflicts::ConflictClaims;
+use self::coverage::Reports;
+use self::entry::Entry;
 use self::exchange::Exchange;
 pub(super) use self::exchange::{ANNOUNCEMENT_INTERVAL, send_announcement};
 use self::settlement::Settlement;
@@ -64,6 +67,7 @@ pub(super) struct Recovery {
     exchange: Exchange,
     announcers: Announcers,
     settlement: Settlement,
+    entry: Entry,
     conflict_claims: ConflictClaims,
     /// What each peer has released during its last recovery, or before its absence.
     peer_releases: BTreeMap<NodeId, Arc<ReleaseProof>>,
@@ -78,6 +82,7 @@ impl Recovery {
             exchange: Exchange::default(),
             announcers: Announcers::default(),
             settlement: Settlement::default(),
+            entry: Entry::default(),
             conflict_claims: ConflictClaims::default(),
             peer_releases: BTreeMap::new(),
         }
@@ -91,8 +96,10 @@ impl Recovery {
         matches!(self.mode, Mode::Signing)
     }
 
-    pub(super) fn get_own_report(&self) -> OwnReport {
+    pub(super) fn get_own_report(&self, state: &DurableState) -> OwnReport {
         match &self.mode {
+            // M5
+            Mode::Signing if state.has_epoch_ended() => OwnReport::Invalid,
             Mode::Signing => OwnReport::Valid,
             Mode::Recovering(adoption) => {
                 adoption.last_announced().map_or(OwnReport::Invalid, OwnReport::ValidBesideReplies)
@@ -137,7 +144,10 @@ impl Recovery {
                 self.exchange.get_timeout().into_iter().chain(self.check_deadline).min()
             }
             Mode::Recovering(adoption) => Some(adoption.timeout()),
-            _ => self.exchange.get_timeout().into_iter().chain(self.settlement.timeout()).min(),
+            _ => [self.exchange.get_timeout(), self.settlement.timeout(), self.entry.timeout()]
+                .into_iter()
+                .flatten()
+                .min(),
         }
     }
 
@@ -146,11 +156,31 @@ impl Recovery {
         exchange::send_message(peer, RecoveryMessage::Request { nonce: self.nonce }, outbox);
     }
 
+    fn get_reports(&mut self) -> &mut Reports {
+        match &mut self.mode {
+            Mode::Recovering(adoption) => &mut adoption.reports,
+            _ => &mut self.entry.reports,
+        }
+    }
+
+    /// M6
+    pub(super) fn advance_entry(
+        &mut self,
+        now: Duration,
+        (tally, intake): (&Tally, &Intake),
+        state: &mut DurableState,
+        outbox: &mut Outbox,
+    ) {
+        if self.can_sign() {
+            self.entry.advance(now, (tally, intake.lineages()), &mut self.exchange, state, outbox);
+        }
+    }
+
     /// S4: a later opening can displace this one before the next query.
     pub(super) fn handle_batch(&mut self, batch: &VerifiedBatch) {
-        if let (Mode::Recovering(adoption), Some(opening)) = (&mut self.mode, &batch.opening) {
+        if let Some(opening) = &batch.opening {
             let (header, parent_slot) = (batch.header(), opening.get_parent_slot(batch.header()));
-            adoption.handle_opening(header.sender, header.incarnation, parent_slot);
+            self.get_reports().handle_opening(header.sender, header.incarnation, parent_slot);
         }
     }
 
@@ -193,9 +223,7 @@ impl Recovery {
                 }
             }
             RecoveryMessage::Ancestor(query, tip) => {
-                if let Mode::Recovering(adoption) = &mut self.mode {
-                    adoption.handle_ancestor(peer, query, tip);
-                }
+                self.get_reports().handle_ancestor(peer, query, tip)
             }
             RecoveryMessage::Request { nonce } => {
                 exchange::send_response(peer, nonce, tally, state, outbox);
@@ -363,7 +391,7 @@ impl Recovery {
         {
             announcement = adoption.advance(now, key, settlement, tally, state, outbox);
             if state.is_recovering() {
-                adoption.send_queries(now, intake.lineages(), exchange, state, outbox);
+                adoption.reports.send_queries(now, intake.lineages(), exchange, state, outbox);
             } else {
                 *mode = Mode::Signing;
             }

@@ -79,7 +79,8 @@ impl Committee {
         limits.window_bytes.min(quota_bytes as usize / self.max_faulty().max(1))
     }
 
-    fn get_min_valid_budget_bytes(&self) -> u64 {
+    /// The lowest `storage.disk_budget` with which a node starts.
+    pub fn get_min_valid_budget_bytes(&self) -> u64 {
         self.get_min_disk_budget_bytes().max(self.limits().get_min_range_budget_bytes(self.size()))
     }
 }

@@ -86,7 +86,7 @@ impl UnsentBatchOrder {
             Position::from_iter(committee.node_ids().map(|it| tally.compute_known_height(it)));
         let counts = backlog.values().zip(state.delivered_heights());
         let batch_count: usize = counts.map(|(it, delivered)| it.count_above(delivered)).sum();
-        let max_bytes = batch_count.saturating_mul(committee.limits().max_batch_bytes) as u64;
+        let max_bytes = batch_count.saturating_mul(committee.max_limits().max_batch_bytes) as u64;
         let is_needed = state.own_chain().stored_height() > backlog[node]
             && committee.get_firm_of(node).len() > 1
             && !state.consumers().is_empty()

@@ -182,7 +182,7 @@ impl Transfer {
             SnapshotPart::Producers { offset } => {
                 self.producer_bytes.extend_from_slice(body);
                 *offset = self.producer_bytes.len();
-                if body.len() < committee.limits().max_batch_bytes
+                if body.len() < committee.genesis().limits().max_batch_bytes
                     && let Some(snapshot) = &mut self.snapshot
                 {
                     snapshot.producers = codec::decode(&std::mem::take(&mut self.producer_bytes))?;

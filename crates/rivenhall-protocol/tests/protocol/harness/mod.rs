@@ -5,6 +5,7 @@
 
 mod cluster;
 mod fixture;
+mod governance;
 mod log;
 mod node;
 
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 pub(crate) use cluster::{Cluster, run_without};
 pub(crate) use fixture::{Fixture, ToFrame, create_key, create_message};
+pub(crate) use governance::*;
 pub(crate) use node::{Node, Restart};
 pub(crate) use rivenhall_protocol::*;
 

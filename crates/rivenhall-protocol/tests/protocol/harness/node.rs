@@ -80,6 +80,11 @@ impl Node {
         node
     }
 
+    /// The latest committee that the node knows.
+    pub(crate) fn committee(&self) -> &Arc<Committee> {
+        self.replica.durable_state().committee()
+    }
+
     fn connect_peers(&mut self) {
         for peer in self.fixture.committee.node_ids().filter(|&peer| peer != self.id) {
             self.replica.handle_connected(peer);
@@ -102,9 +107,7 @@ impl Node {
         while !self.is_disk_stalled
             && let Some((index, record)) = self.replica.poll_record()
         {
-            self.log
-                .records
-                .push(Record::decode(record.encode(), &self.fixture.committee).unwrap());
+            self.log.records.push(Record::decode(record.encode(), self.committee()).unwrap());
             assert_eq!(index.0, self.log.records.len() as u64);
             self.replica.handle_durable(index);
         }
@@ -137,7 +140,7 @@ impl Node {
                     continue;
                 }
                 Output::Query(query) => {
-                    let answer = self.log.answer_query(query, &self.fixture.committee);
+                    let answer = self.log.answer_query(query, &self.committee().clone());
                     self.replica.handle_answer(self.now, answer);
                     return self.advance_replica();
                 }
@@ -150,7 +153,7 @@ impl Node {
                     continue;
                 }
             };
-            let messages = self.log.load_outgoing(outgoing, &self.fixture.committee);
+            let messages = self.log.load_outgoing(outgoing, self.committee());
             self.sent.extend(messages.into_iter().map(|message| (recipient, message)));
         }
     }
@@ -232,7 +235,8 @@ impl Node {
 
     /// Passes a frame to the replica, without letting time pass.
     pub(crate) fn handle_frame(&mut self, peer: u16, frame: &impl ToFrame) {
-        let message = frame.decode_frame(&self.fixture).unwrap();
+        let bundle = [UnverifiedMessage::Frame(frame.to_frame())];
+        let message = PeerMessage::decode_bundle(bundle, self.committee()).unwrap().remove(0);
         let is_own = match &message {
             PeerMessage::Batch(batch) => batch.header().sender == self.id,
             PeerMessage::Certificate(certificate) => certificate.chain() == self.id,

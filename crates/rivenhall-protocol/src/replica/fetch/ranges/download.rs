@@ -113,7 +113,7 @@ impl Download {
             let outstanding_count = self.count_outstanding(is_shard_only);
             has_failed &= outstanding_count == 0;
             let divisor = if is_shard_only { committee.shard_threshold() } else { 1 };
-            let size_bytes = usize::from(is_proven) * committee.limits().range_bytes / divisor;
+            let size_bytes = usize::from(is_proven) * committee.max_limits().range_bytes / divisor;
             for _ in outstanding_count..request_count {
                 let candidates =
                     holders.clone().filter(|&peer| self.is_candidate(peer, is_shard_only));

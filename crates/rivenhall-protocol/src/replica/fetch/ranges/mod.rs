@@ -125,7 +125,7 @@ impl RangeFetcher {
 
     /// Negative if the window is exceeded.
     fn count_free_slots(&self, state: &DurableState) -> isize {
-        let window_count = (MAX_WINDOW_BYTES / state.committee().limits().range_bytes)
+        let window_count = (MAX_WINDOW_BYTES / state.committee().max_limits().range_bytes)
             .min(self.streams.len() + MAX_PREFETCH_COUNT);
         // R3: a stream that rests on unproven claims has one download, outside the window.
         let streams = self.streams.values().filter(|stream| stream.is_proven);

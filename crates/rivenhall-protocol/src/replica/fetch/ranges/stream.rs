@@ -42,7 +42,7 @@ fn compute_rank(header: &Header) -> u64 {
 
 impl Stream {
     pub(super) fn new(chain: NodeId, view: View) -> Self {
-        let limits = view.state.committee().limits();
+        let limits = view.state.committee().max_limits();
         let mean_body_bytes = view.state.get_chain(chain).complete_header().map_or(0, |header| {
             (header.range.offset_bytes + header.body_bytes) / (header.range.batch_index + 1)
         });
@@ -135,7 +135,7 @@ impl Stream {
             self.downloads.truncate(index);
             self.may_be_compacted = false;
             // Every range of this length is closed, so the same guess is not repeated.
-            self.batches_per_range = view.state.committee().limits().window_batches;
+            self.batches_per_range = view.state.committee().max_limits().window_batches;
         }
         failure_index != Some(0) && (expected_count > 0 || !self.downloads.is_empty())
     }
@@ -147,7 +147,7 @@ impl Stream {
         let waiting_count = chain.complete_height().count_above(chain.delivered_height());
         let has_capacity = waiting_count + self.count_batches_before(index + 1, view)
             <= committee.max_pending_batches()
-            && (waiting_count == 0 || chain.pending_bytes() <= committee.limits().window_bytes);
+            && (waiting_count == 0 || chain.pending_bytes() <= committee.max_limits().window_bytes);
         let exists = index < self.count_missing_ranges(view).max(self.may_be_compacted.into());
         let distance = self.count_batches_before(index, view);
         let is_due = chain.complete_height() + distance < self.max_first_height;

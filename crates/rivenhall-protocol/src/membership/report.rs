@@ -1,0 +1,101 @@
+//! What a node tells operators about committee changes, and what a firm needs to approve one offline.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::Digest;
+use crate::membership::ballot::{Ballot, Proposal};
+use crate::membership::committee::Committee;
+use crate::membership::error::GovernanceError;
+use crate::membership::succession::{Justification, Succession};
+use crate::types::error::ensure;
+use crate::types::ids::NodeId;
+use crate::wire::codec::{self, byte_string};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GovernanceReport {
+    /// The epoch that the node has entered (M6). The other fields concern the latest decided one.
+    pub epoch: u64,
+    pub attempt: u32,
+    pub proof: ProposalProof,
+    /// The highest approved change, and the proposals that still collect approvals.
+    pub ballots: Vec<Ballot>,
+    /// The voters that have accepted the change of this attempt.
+    pub acceptors: Vec<NodeId>,
+}
+
+impl GovernanceReport {
+    /// Checks the successions and the ballots, and returns the committee that they lead to.
+    pub fn verify(&self, known: &Arc<Committee>) -> Result<Arc<Committee>, GovernanceError> {
+        let committee = known.verify_history(&self.proof.successions)?;
+        let (actual, expected) = (self.epoch, committee.epoch());
+        ensure(actual <= expected, GovernanceError::Epoch { actual, expected })?;
+        self.ballots.iter().try_for_each(|ballot| ballot.clone().verify(&committee).map(drop))?;
+        Ok(committee)
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode(self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, GovernanceError> {
+        Ok(codec::decode(bytes)?)
+    }
+}
+
+/// Leads from the genesis committee to the current attempt.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProposalProof {
+    pub successions: Vec<Succession>,
+    pub justification: Option<Justification>,
+}
+
+/// The file that the firms pass around. They need only the genesis committee to check it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProposalFile {
+    /// A [`ProposalProof`], which is of no use to a reader of the file.
+    #[serde(with = "byte_string")]
+    proof: Vec<u8>,
+    pub proposal: Proposal,
+}
+
+impl ProposalFile {
+    pub fn new(proposal: Proposal, proof: &ProposalProof) -> Self {
+        Self { proof: codec::encode(proof), proposal }
+    }
+
+    /// Returns the committee that the proposal would change, if a firm may approve it.
+    pub fn verify(&self, known: &Arc<Committee>) -> Result<Arc<Committee>, GovernanceError> {
+        self.proposal.check_cluster(known)?;
+        let proof: ProposalProof = codec::decode(&self.proof)?;
+        let committee = known.verify_history(&proof.successions)?;
+        Justification::verify_proposal(proof.justification.as_ref(), &self.proposal, &committee)?;
+        Ok(committee)
+    }
+}
+
+/// M14: what an auditor needs besides the genesis committee.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HistoryFile {
+    pub genesis_digest: Digest,
+    pub successions: Vec<Succession>,
+}
+
+impl HistoryFile {
+    pub fn new(committee: &Committee) -> Self {
+        Self {
+            genesis_digest: committee.genesis_digest(),
+            successions: committee.list_successions(),
+        }
+    }
+
+    /// Returns the latest committee.
+    pub fn verify(&self, genesis: &Arc<Committee>) -> Result<Arc<Committee>, GovernanceError> {
+        let (actual, expected) = (self.genesis_digest, genesis.genesis_digest());
+        ensure(actual == expected, GovernanceError::Cluster { actual, expected })?;
+        genesis.verify_history(&self.successions)
+    }
+}

@@ -1,0 +1,8 @@
+//! The choice of the next committee: approvals arrive, voters accept, and their acks form the
+//! succession (M2 to M4). `recovery::entry` then enters its epoch.
+
+mod gossip;
+mod voting;
+
+pub(super) use self::gossip::{Gossip, send_ballots, send_request};
+pub(super) use self::voting::{advance_vote, assemble_succession, create_report, submit_ballots};

@@ -1,0 +1,148 @@
+//! The subcommands of `rivenhall committee` that change a running committee.
+
+mod describe;
+mod propose;
+mod status;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use clap::Subcommand;
+use rivenhall_api::{load_toml, save_toml};
+use rivenhall_protocol::{Ballot, HistoryFile, ProposalFile};
+
+use self::describe::describe_proposal;
+use crate::arguments::{FirmArgument, ProfileArgument};
+use crate::output::print_line;
+
+#[derive(Subcommand)]
+pub(crate) enum Command {
+    Propose(propose::Arguments),
+    /// Write the proposal to start the next attempt, after the firms have split their approvals
+    ///
+    /// It is approved and submitted like any other, and needs firms with f+1 voters.
+    Retry {
+        #[command(flatten)]
+        profile: ProfileArgument,
+        /// The proposal file to write
+        #[arg(long, value_name = "PROPOSAL")]
+        output: PathBuf,
+    },
+    /// Check a proposal against the firm's own node, and print what it changes
+    Diff {
+        #[command(flatten)]
+        profile: ProfileArgument,
+        proposal: PathBuf,
+    },
+    /// Sign a proposal with the firm's governance key, offline
+    ///
+    /// A firm approves one change per attempt, and DIR/approvals.toml records which. If that file is
+    /// lost, do not approve anything in the pending attempt.
+    Approve {
+        #[command(flatten)]
+        firm: FirmArgument,
+        /// The approval file to write
+        #[arg(long, value_name = "APPROVAL")]
+        output: PathBuf,
+        /// A node's key, while the committee has no governance key of the firm [default:
+        /// DIR/node-*/signing.key]
+        #[arg(long = "signing-key", value_name = "FILE")]
+        signing_keys: Vec<PathBuf>,
+        proposal: PathBuf,
+    },
+    /// Give the approvals of a proposal to the cluster, which then changes the committee
+    Submit {
+        #[command(flatten)]
+        profile: ProfileArgument,
+        /// Leave the approvals with the cluster if others are still missing, instead of failing
+        #[arg(long)]
+        partial: bool,
+        #[arg(value_name = "APPROVAL", required = true)]
+        approvals: Vec<PathBuf>,
+    },
+    /// Show the epoch, the pending proposals and who has not approved them
+    Status {
+        #[command(flatten)]
+        profile: ProfileArgument,
+        /// Print one JSON object instead of a table
+        #[arg(long)]
+        json: bool,
+    },
+    /// Print the proofs of all changes since the committee file as JSON, for auditors
+    Export {
+        #[command(flatten)]
+        profile: ProfileArgument,
+    },
+}
+
+pub(super) async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Propose(arguments) => propose::propose_change(arguments).await,
+        Command::Retry { profile, output } => propose::propose_attempt(profile, &output).await,
+        Command::Diff { profile, proposal } => print_difference(profile, &proposal).await,
+        Command::Approve { firm, output, signing_keys, proposal } => {
+            let file = load_toml(&proposal)?;
+            let result = firm.open_directory()?.approve_proposal(&file, &signing_keys);
+            let (ballot, committee) =
+                result.with_context(|| format!("cannot approve {}", proposal.display()))?;
+            save_toml(&output, &ballot)?;
+            let description = describe_proposal(&ballot.proposal, &committee);
+            print_line(format_args!("{description}\n\nwrote {}", output.display()))
+        }
+        Command::Submit { profile, partial, approvals } => {
+            submit_approvals(profile, &approvals, partial).await
+        }
+        Command::Status { profile, json } => {
+            status::print_status(&profile.connect_client().await?, json).await
+        }
+        Command::Export { profile } => {
+            let (_, committee) = profile.connect_client().await?.get_governance().await?;
+            print_line(serde_json::to_string(&HistoryFile::new(&committee))?)
+        }
+    }
+}
+
+async fn print_difference(profile: ProfileArgument, path: &Path) -> Result<()> {
+    let file: ProposalFile = load_toml(path)?;
+    let client = profile.connect_client().await?;
+    let (report, committee) = client.get_governance().await?;
+    let budget_bytes = client.get_status().await?.retention.unwrap_or_default().budget_bytes;
+    let proposal = &file.proposal;
+    let check_proposal = || {
+        proposal.validate(&committee)?;
+        proposal.check_attempt(report.attempt)?;
+        file.verify(&committee)?;
+        let next = proposal.change.as_ref().map(|change| committee.preview_change(change));
+        let min_bytes = next.map_or(0, |next| next.get_min_valid_budget_bytes());
+        ensure!(
+            budget_bytes >= min_bytes,
+            "the next committee needs a storage.disk_budget of at least {}, and the node has {}; raise it first",
+            ByteSize(min_bytes),
+            ByteSize(budget_bytes)
+        );
+        Ok(())
+    };
+    check_proposal().with_context(|| format!("do not approve {}", path.display()))?;
+    print_line(describe_proposal(proposal, &committee))
+}
+
+async fn submit_approvals(
+    profile: ProfileArgument,
+    paths: &[PathBuf],
+    is_partial: bool,
+) -> Result<()> {
+    let client = profile.connect_client().await?;
+    let (_, committee) = client.get_governance().await?;
+    let load_ballot = |path: &PathBuf| {
+        let ballot: Ballot = load_toml(path)?;
+        let verified = ballot
+            .verify(&committee)
+            .with_context(|| format!("cannot submit {}", path.display()))?;
+        Ok(verified.into_inner())
+    };
+    client
+        .submit_approvals(&paths.iter().map(load_ballot).collect::<Result<Vec<_>>>()?, is_partial)
+        .await?;
+    status::print_status(&client, false).await
+}
