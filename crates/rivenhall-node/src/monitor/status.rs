@@ -3,9 +3,10 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
+use bytesize::ByteSize;
 use rivenhall_api::{encode_cursor, get_max_request_bytes, proto};
 use rivenhall_protocol::{
-    Blocker, Holder, LimitKind, MemberStatus, RefusalReason, RetentionStatus, Staleness,
+    Blocker, Committee, Holder, LimitKind, MemberStatus, RefusalReason, RetentionStatus, Staleness,
 };
 use tokio::time::timeout;
 
@@ -22,6 +23,9 @@ const STALL_THRESHOLD: Duration = Duration::from_millis(2500);
 /// The engine's queue may hold seconds of submissions, and a client leaves a node that is silent for
 /// 500 ms. After this wait, the availability is the engine's last report, without a lag.
 const FRESHNESS_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// A client that waits compares `lag_ms` with its own wait, so an older result is renewed.
+const MAX_UNPROBED_LAG: Duration = Duration::from_millis(250);
 
 impl Monitor {
     pub(crate) async fn get_status(&self) -> Result<proto::GetStatusResponse, EngineStopped> {
@@ -53,6 +57,7 @@ impl Monitor {
             .iter()
             .map(ToString::to_string)
             .chain(versions.describe_mismatch(committee))
+            .chain(describe_small_budget(committee, status.retention.disk.budget_bytes))
             .chain(self.describe_pending_restart());
         Ok(proto::GetStatusResponse {
             firm: committee.firm_name(*node).to_owned(),
@@ -63,6 +68,7 @@ impl Monitor {
             quorum_slack: available_count as i32 - committee.quorum() as i32,
             warnings: warnings.chain(list_expiry_warnings(trust)).collect(),
             has_quorum: status.has_quorum,
+            epoch: status.epoch,
             connected_peers,
             equivocating_nodes: list_nodes(|member| member.has_equivocated),
             store_size_bytes: store.get_size_bytes(),
@@ -87,6 +93,9 @@ impl Monitor {
     pub(crate) async fn get_availability(&self) -> Result<proto::GetStatusResponse, EngineStopped> {
         let NodeContext { engine, store, .. } = &self.context;
         let (staleness, lag) = engine.get_freshness().await?;
+        if lag > Some(MAX_UNPROBED_LAG) {
+            engine.request_probe().await?;
+        }
         let readiness = engine.watch_ready().borrow().clone();
         let earliest = encode_cursor(&store.get_earliest_cursor());
         Ok(proto::GetStatusResponse {
@@ -101,8 +110,9 @@ impl Monitor {
         staleness: Option<Staleness>,
         lag: Option<Duration>,
     ) -> proto::GetStatusResponse {
-        let NodeContext { node, store, .. } = &self.context;
+        let NodeContext { committee, node, store, .. } = &self.context;
         proto::GetStatusResponse {
+            decided_epoch: committee.epoch(),
             node: node.0.into(),
             ready: readiness.is_ready(),
             not_ready_reason: if readiness.is_ready() {
@@ -200,6 +210,17 @@ fn find_lasting_blocker<'a>(
     let is_lasting = health.blocked_duration >= STALL_THRESHOLD
         && health.diagnosis.next_height > member.delivered_height;
     health.diagnosis.blocker.as_ref().filter(|_| is_lasting)
+}
+
+/// A start checks the budget against the committee file, whose limits a later epoch may have raised.
+fn describe_small_budget(committee: &Committee, budget_bytes: u64) -> Option<String> {
+    let (epoch, min_bytes) = (committee.epoch(), committee.get_min_valid_budget_bytes());
+    (epoch > 0 && budget_bytes < min_bytes).then(|| {
+        format!(
+            "the committee of epoch {epoch} needs a storage.disk_budget of at least {}",
+            ByteSize(min_bytes)
+        )
+    })
 }
 
 fn round_to_seconds(duration: Duration) -> u64 {

@@ -80,6 +80,10 @@ impl DurableState {
     }
 
     pub(crate) fn get_signer_status(&self, lag_ms: u16) -> SignerStatus {
-        SignerStatus { unsettled_chains: self.list_unsettled_chains().collect(), lag_ms }
+        SignerStatus {
+            unsettled_chains: self.list_unsettled_chains().collect(),
+            lag_ms,
+            vote: self.governance.get_vote(),
+        }
     }
 }

@@ -22,8 +22,8 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rivenhall_protocol::{
-    Committee, Encoded, FetchKind, Header, NodeId, NodeLoad, NumberCheck, PeerMessage,
-    RangeResponse, RecoveryMessage, SigningKey, SnapshotMessage,
+    Encoded, FetchKind, Header, NodeId, NodeLoad, NumberCheck, PeerMessage, RangeResponse,
+    RecoveryMessage, SharedCommittee, SigningKey, SnapshotMessage,
 };
 
 use self::acks::AckForger;
@@ -47,7 +47,7 @@ pub struct Liar {
 
 impl Liar {
     pub fn new(
-        committee: Arc<Committee>,
+        committee: SharedCommittee,
         node: NodeId,
         key: SigningKey,
         coalition: Coalition,

@@ -494,7 +494,7 @@ impl Disseminator {
         let was_behind = backlog.is_behind;
         backlog.scan_claims(view);
         outbox.counters.check(was_behind || !backlog.is_behind, Counter::FellBehind);
-        let window_batches = view.state.committee().limits().window_batches;
+        let window_batches = view.state.committee().max_limits().window_batches;
         for chain in view.state.committee().node_ids() {
             // Such a chain lacks at least one whole range.
             if backlog.get_known_height(chain)
