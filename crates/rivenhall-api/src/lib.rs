@@ -22,13 +22,13 @@ mod transport;
 pub use activity::get_send_queue_bytes;
 pub use address::{InvalidAddress, validate_address, validate_socket_path};
 pub use cleartext::{CLEARTEXT_PROTOCOL, ClientStream, accept_cleartext};
-pub use codec::BoundedMessage;
+pub use codec::{BoundedMessage, EncodedSessionRequest};
 pub use committee_file::{CommitteeFile, CommitteeFileError, FirmEntry, NodeEntry};
 pub use connector::{CommitteeMetadata, ConnectError, Connector, GrpcClient, describe_error};
 pub use convert::{decode_cursor, decode_digest, decode_node_id, encode_cursor};
 pub use dial::{create_socket, race_addresses};
 pub use file::{FileError, load_toml, read_text, resolve_path, save_toml};
-pub use input_monitor::{InputMonitor, InputSample, ReportScope};
+pub use input_monitor::{InputMonitor, InputSample};
 pub use monitored_channel::MonitoredChannel;
 pub use profile::{NodeEndpoint, Profile};
 pub use socket::{ReadAheadSocket, StreamSocket};
@@ -36,7 +36,8 @@ pub use socket_options::{open_receive_window, set_socket_option};
 pub use status_report::{ArchiveReport, BlockerReport, MemberReport, StatusReport};
 pub use transport::{
     COMMITTEE_DIGEST_KEY, EARLIEST_CURSOR_KEY, MAX_DEPENDENCY_TIMEOUT, MAX_HTTP2_FRAME_BYTES,
-    MAX_SUBJECT_PATTERNS, PROGRESS_REPORTS_KEY, STREAM_WINDOW_BYTES, get_max_request_bytes,
+    MAX_REQUEST_BYTES, MAX_SUBJECT_PATTERNS, PROGRESS_REPORTS_KEY, STREAM_WINDOW_BYTES,
+    get_max_request_bytes,
 };
 
 /// The code generated from `proto/rivenhall/v1`.

@@ -55,7 +55,7 @@ fn is_awaiting_space(chain_id: NodeId, view: View) -> bool {
 }
 
 fn has_capacity(chain_id: NodeId, view: View, outbox: &Outbox) -> bool {
-    let (chain, limits) = (view.state.get_chain(chain_id), view.state.committee().limits());
+    let (chain, limits) = (view.state.get_chain(chain_id), view.state.committee().max_limits());
     chain.pending_count() <= limits.window_batches
         && (chain.pending_bytes() <= limits.window_bytes || view.state.is_opening_next(chain_id))
         && !is_awaiting_space(chain_id, view)

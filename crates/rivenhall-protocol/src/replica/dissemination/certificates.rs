@@ -120,7 +120,7 @@ impl CertificateFetcher {
         if now < opened_at + delay
             || self.refilled_at >= now + BURST_DURATION
             || requests.iter().any(is_awaited)
-            || height > chain.delivered_height() + state.committee().limits().window_batches
+            || height > chain.delivered_height() + state.committee().max_limits().window_batches
             || !outbox.space.can_store_proof(chain_id, state)
         {
             return;
@@ -161,7 +161,7 @@ impl CertificateFetcher {
         scheduler.handle_response(peer, subject, height >= fetch.first, view);
         // Otherwise the nearest peer could limit a catch-up to one batch per request.
         if height
-            < fetch.last.min(fetch.first + (view.state.committee().limits().window_batches - 1))
+            < fetch.last.min(fetch.first + (view.state.committee().max_limits().window_batches - 1))
         {
             scheduler.record_delay(peer, REQUEST_TIMEOUT / 2, view.now);
         }
