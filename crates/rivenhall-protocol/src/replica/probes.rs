@@ -1,7 +1,7 @@
 //! C1: asks the peers what they have delivered. An ack does not show how long it was in transit,
 //! and silence does not show a partition, but a response is newer than its request.
 //!
-//! A node asks for prompt responses only on a new connection, and when a client waits. Otherwise it
+//! A node asks for prompt responses only on a new connection, after a silence, and when a client waits. Otherwise it
 //! sends each peer one write per interval, which replaces the connection's keepalive: its own request,
 //! and its response to the peer's last one. `journal/control-traffic.md` has the argument.
 
@@ -28,6 +28,7 @@ struct PeerResponses {
     /// at which it had not been sent.
     pending: Vec<(Duration, Position)>,
     confirmed_at: Option<Duration>,
+    received_at: Duration,
     unix_ms: Option<u64>,
 }
 
@@ -42,6 +43,7 @@ pub(super) struct Prober {
     /// The peers that get a response at once. S2: they wait while this node may lack what it has delivered.
     waiting_peers: BTreeSet<NodeId>,
     next_probe_at: Duration,
+    next_retry_at: Duration,
     /// Whether a client waits for the next prompt probe.
     pub(super) is_requested: bool,
     /// The time of the last such probe.
@@ -94,7 +96,7 @@ impl Prober {
                     responses
                         .pending
                         .push((now.min(requested_at + hold_time.min(max_hold_time)), delivered));
-                    responses.unix_ms = unix_ms;
+                    (responses.received_at, responses.unix_ms) = (now, unix_ms);
                 }
             }
         }
@@ -139,6 +141,16 @@ impl Prober {
         {
             (self.demanded_at, self.is_requested) = (Some(now), false);
             self.due_peers.extend(connected_peers.clone());
+        }
+        // After a partition, two intervals would pass before a deferred request had its response.
+        if !self.is_confirmed && now >= self.next_retry_at {
+            self.next_retry_at = now + get_interval(committee) / 4;
+            let is_silent = |peer: &NodeId| {
+                self.peers
+                    .get(peer)
+                    .is_some_and(|it| now > it.received_at + 2 * get_interval(committee))
+            };
+            self.due_peers.extend(connected_peers.clone().filter(is_silent));
         }
         if now >= self.next_probe_at {
             self.next_probe_at = now + get_interval(committee);

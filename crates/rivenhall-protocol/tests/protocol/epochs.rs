@@ -282,8 +282,11 @@ fn m10_final_acks_end_no_recovery() {
     (1..7).for_each(|index| cluster.nodes[index].handle_frame(0, &succession));
     // The peers hear only node 0, so they stay final, and it does not get the succession.
     cluster.run_with_network(Duration::from_secs(7), |source, destination, message| {
-        ([source, destination].contains(&0) && !matches!(message, PeerMessage::Governance(_)))
-            .then_some(MILLISECOND)
+        let is_dropped = match message {
+            PeerMessage::Ack(ack) => source == 0 && ack.signer() != NodeId(0),
+            _ => matches!(message, PeerMessage::Governance(_)),
+        };
+        ([source, destination].contains(&0) && !is_dropped).then_some(MILLISECOND)
     });
     assert_eq!(cluster.list_epochs(), [0; 7]);
     assert!(matches!(cluster.nodes[0].replica.phase(), Phase::Recovering { .. }));

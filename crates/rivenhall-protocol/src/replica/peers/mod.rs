@@ -162,7 +162,8 @@ impl Peers {
         if now < self.next_check_at {
             return;
         }
-        let lateness = now - self.get_timeout().unwrap_or(now);
+        // The first check has no deadline.
+        let lateness = now - self.get_timeout().filter(|time| !time.is_zero()).unwrap_or(now);
         self.next_check_at = now + self.stall_timeout / CHECKS_PER_STALL_TIMEOUT;
         // Connections are read in turn, so one sample often misses a queue.
         let decayed = self.input_delay.min(MAX_ROUND_TRIP).mul_f64(0.9);
