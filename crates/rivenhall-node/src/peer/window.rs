@@ -7,7 +7,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::connection::Connection;
 use super::socket::{MAX_UNSENT_BYTES, TcpStatistics, read_statistics};
@@ -73,8 +73,11 @@ pub(super) async fn restart_bbr_periodically(connection: &Connection) -> Infalli
     options.restart_bbr(socket);
     let (mut previous, mut decided_at) = (TcpStatistics::default(), Instant::now());
     loop {
-        sleep(RESTART_INTERVAL.saturating_sub(decided_at.elapsed()).max(RECOVERY_POLL_INTERVAL))
-            .await;
+        // Whole seconds since the start, so that all connections share the wake-up of their heartbeats.
+        let started_at = connection.transport.started_at;
+        let due_seconds = (decided_at + RESTART_INTERVAL - started_at).as_secs();
+        let due_at = started_at + Duration::from_secs(due_seconds);
+        sleep_until(due_at.max(Instant::now() + RECOVERY_POLL_INTERVAL)).await;
         let Ok(current) = read_statistics(socket) else { return std::future::pending().await };
         match decide_restart(previous, current, decided_at.elapsed()) {
             RestartDecision::Restart => options.restart_bbr(socket),

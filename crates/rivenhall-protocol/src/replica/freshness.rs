@@ -145,9 +145,9 @@ impl FreshnessTracker {
         if now < self.next_tick_at {
             return;
         }
-        self.next_tick_at = now + TICK_INTERVAL;
         self.connections.values_mut().for_each(|connection| connection.age += TICK_INTERVAL);
         self.prober.handle_tick(now, self.connections.keys().copied(), state, outbox);
+        self.next_tick_at = self.prober.next_probe_at.min(now + TICK_INTERVAL);
         self.update_stall(outbox.durable_index(), state.last_index());
         self.finish_check(now, outbox, state.committee().repair_delay());
         let reporters = Vec::from_iter(self.list_reporters());

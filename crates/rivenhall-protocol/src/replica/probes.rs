@@ -15,6 +15,10 @@ use crate::{CheckRound, Committee, LogIndex, NodeId, PeerMessage, Probe};
 
 /// Up to 353 nodes. At 1,000 nodes it is 10 s.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// Their writes delay a single core by about 6 ms.
+const MAX_PROBES_PER_TICK: usize = 64;
+/// Per interval, between the monotonic clock and the wall clock.
+const MAX_CLOCK_SLEW_MS: u64 = 10;
 /// Between two prompt probes for clients.
 const MIN_DEMAND_INTERVAL: Duration = Duration::from_millis(500);
 /// A confirmation of this age makes a node stale.
@@ -42,7 +46,9 @@ pub(super) struct Prober {
     requests: BTreeMap<NodeId, (CheckRound, Duration)>,
     /// The peers that get a response at once. S2: they wait while this node may lack what it has delivered.
     waiting_peers: BTreeSet<NodeId>,
-    next_probe_at: Duration,
+    pub(super) next_probe_at: Duration,
+    /// The peers that still get the probe of this interval.
+    unprobed_peers: Vec<NodeId>,
     next_retry_at: Duration,
     /// Whether a client waits for the next prompt probe.
     pub(super) is_requested: bool,
@@ -153,15 +159,23 @@ impl Prober {
             self.due_peers.extend(connected_peers.clone().filter(is_silent));
         }
         if now >= self.next_probe_at {
-            self.next_probe_at = now + get_interval(committee);
-            for peer in connected_peers {
-                if !self.due_peers.contains(&peer) {
-                    outbox
-                        .send_immediately(peer, PeerMessage::Probe(Probe::DeferredRequest(round)));
-                }
-                if self.is_log_complete {
-                    self.send_response(now, peer, state, outbox);
-                }
+            // With synchronized wall clocks, the probes of a whole region wake an idle node once.
+            let interval_ms = get_interval(committee).as_millis() as u64;
+            let phase_ms = self.unix_ms.map_or(0, |unix_ms| unix_ms % interval_ms);
+            let is_early = phase_ms > interval_ms - MAX_CLOCK_SLEW_MS;
+            let delay_ms = interval_ms * (1 + u64::from(is_early)) - phase_ms;
+            self.next_probe_at = now + Duration::from_millis(delay_ms);
+            self.unprobed_peers = connected_peers.collect();
+            let first_index = self.unprobed_peers.partition_point(|&peer| peer < state.node());
+            self.unprobed_peers.rotate_left(first_index);
+        }
+        let first_index = self.unprobed_peers.len().saturating_sub(MAX_PROBES_PER_TICK);
+        for peer in self.unprobed_peers.split_off(first_index) {
+            if !self.due_peers.contains(&peer) {
+                outbox.send_immediately(peer, PeerMessage::Probe(Probe::DeferredRequest(round)));
+            }
+            if self.is_log_complete {
+                self.send_response(now, peer, state, outbox);
             }
         }
         for peer in std::mem::take(&mut self.due_peers) {
