@@ -28,6 +28,6 @@ CASES
   $binary --nodes 64 --skew 1 --threads 2 --drain-seconds 2 --seconds "$seconds" $arguments $extra_arguments >"$output"
   tr -d '[],' <"$output" | awk -v name="$name" -v last=$((seconds - 1)) '
     $1 ~ /^[0-9]+$/ && NF > 9 { if ($5 > decile) decile = $5; if ($2 > maximum) maximum = $2 }
-    $1 == last && NF > 9 { end = sprintf("%5d | %5d | %.2f | %4.1f", $5, $2, $8, $(NF - 8)) }
+    $1 == last && NF > 9 { end = sprintf("%5d | %5d | %.2f | %4.1f", $5, $2, $8, $(NF - 9)) }
     /incomplete/ { printf "%-15s worst %5d | %5d  last %s  incomplete %d\n", name, decile, maximum, end, $1 }'
 done
