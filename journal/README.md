@@ -35,7 +35,7 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [simd-hashing](simd-hashing.md) | Standard BLAKE3, with different messages in the lanes |
 | [scale](scale.md) | Compressed acks in the log, the trials with 256 and 1,000 nodes, 64 nodes on one machine, and the limits at 10,000 |
 | [scale-collapse](scale-collapse.md) | Why a lag feeds itself in a large committee, four designs compared, and the small fixes |
-| [dissemination](dissemination.md) | Pushes along fixed paths under a credit, and pulls: an unfinished patch, compared with the relays |
+| [dissemination](dissemination.md) | Pushes along fixed paths under a credit, and pulls: compared with the relays, and why its first version did not drain |
 | [ack-aggregation](ack-aggregation.md) | A prototype of regional multi-signatures, against all-to-all acks |
 | [ack-cost](ack-cost.md) | Votes indexed on arrival, counted reports, and two bytes per chain |
 | [cold-start](cold-start.md) | Padding opens TCP windows in advance; one rate for remote links and datagrams |

@@ -1,4 +1,4 @@
-# Bug: slow_cold_start (open)
+# Bug: slow_cold_start (fixed)
 
 Found by a model developer in the simulator; [packet-loss](packet-loss.md) has the first runs.
 
@@ -16,3 +16,5 @@ With the third, and with [reports through other peers](bug-region_cut_withholds_
 **TCP's slow start is the cause.** With every simulated window open from the start, the same test has a p99 of 353 ms and 3.4 copies, instead of
 1,408 ms and 4.2. A node now [opens its windows with padding](cold-start.md), but only once a connection has carried a batch, and that takes 12 round
 trips. The test starts its full load on new connections, and the simulator has no padding, so it still fails.
+
+**Fix.** With the [new dissemination](dissemination.md), an entry keeps its credit during slow start, and the same test has 378 ms and 3.0 copies.

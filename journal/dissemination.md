@@ -1,8 +1,7 @@
 # Pushing along fixed paths, and pulling what peers offer
 
-**Not in the product yet.** The code is [`experiments/dissemination.patch`](../experiments/dissemination.patch). It replaces the relays that
-[collapse](scale-collapse.md). It is far better than they are against liars that drop pushes, and **worse under overload** and on cold
-connections. That must be fixed first.
+It replaces the relays that [collapse](scale-collapse.md). The first version, which the sections up to [Draining](#draining) describe, was far better than
+they were against liars that drop pushes, and **worse under overload** and on cold connections. [Draining](#draining) has the causes and the present design.
 
 ## Design
 
@@ -85,14 +84,14 @@ and delays every repair. Exempt the second copy before comparing again. Parity w
 | A late neighbor gets announcements at once | Two tests of slow links did not recover in time. | Pulls wait for the node's own input delay and leave holes. It is now pushed to until it is behind. |
 | A request to another region holds back a neighbor's offer | The first second: 570 ms instead of 487 | The neighbor is asked too. |
 
-## Remaining steps
+## What the first version lacked
 
 1. **Overload.** In the burst, nodes keep pulling from other regions (25 times the payload), 8 to 21% are duplicates, and the median node
    fetches 23 certificates a second. My guesses, none confirmed: a node that is behind asks remote links at once, and its congested neighbors
    lose their preference; it alternates between behind and live, and each switch costs a gap and duplicates; the scheduler's 48 MiB queue
    seconds of work at a slow node, so its claims are stale. Let one node per region fetch a backlog, and limit the credit to about 300 ms.
 2. **Any duplicate counts against the budget,** so one liar that repeats batches can add 2 s to every repair. Count only heights that this node requested.
-3. **12 tests fail:** see the patch's header. None of their limits was changed.
+3. **12 tests fail:** under overload, for latency, and for the choice of peers. None of their limits was changed.
 4. Send `LinkUpdate` in datagrams too, or a lost segment takes the credit of a link whose batches arrive. Then compare copies and parity.
 5. The test liar drops pushes (`selective_relay`) and ignores requests (`ignore_fetches`). It does not yet send false announcements,
    echoes or loads, or repeat batches to end a subscription.
@@ -113,3 +112,61 @@ and delays every repair. Exempt the second copy before comparing again. Parity w
 - Only the set-up: the stretch test waits 10 ms instead of 100, because more timers end a stretch sooner. The slow uplink of `clearance.rs` passes
   link updates. `s5_adopted_branch…` blocks two peers, since one is no longer needed in time. `s4_recovered_node_casts_no_vote…` selects acks by
   signer, since the node now forwards others'. The liar of `early_showing.rs` no longer reuses ack counters, since peers return its earlier acks. The scripted peers of `catch_up` push under credit.
+
+## Draining
+
+The burst of the table above also fails at 32 nodes, in a quarter of the time:
+`scale_collapse --nodes 32 --skew 1 --seconds 12 --fault-start 1 --fault-seconds 4 --burst-factor 2 --cores 1.9 --spread 0.33`.
+I printed each node's CPU, bytes by kind and requests for every second, and then every request of one node. **The nodes that were behind were idle:**
+0.7 of 2.3 cores, with 37 MB/s of new batches and up to 55 MB/s of duplicates. None of the three guesses above was the cause. The trace showed a loop of three faults:
+
+1. **Holes were filled one per round trip.** A rule against small requests allowed one at a time near a chain's end, and a striped chain has a hole at every
+   fourth height.
+2. **One height was requested from 15 peers in one step.** A request to another region did not count while a neighbor had announced the height, but the
+   choice of the peer then preferred another distant one, and so on.
+3. **Those duplicates exhausted the budget,** which delayed every claim by 2 s. That is more than the lag at which a node is behind.
+
+`pull_planner.rs` now makes one pass over a chain's heights per tick. A request holds back those to peers of its own class (local, remote, failed) or a later one.
+The budget only stops repeats, and counts only responses to this node's requests. Each row below adds to the one before. Cells are the last node's p99 in ms.
+
+| Version | Highest | 7 s after the burst | Duplicates, at most |
+|---|---|---|---|
+| The first version | 6,659 | does not drain | 24% |
+| One pass, classes, no delay from the budget, no holding of announcements | 5,222 | 1,287 | 30% |
+| Claims wait 400 ms more in a region where most nodes are congested (dropped later) | 5,429 | 1,412 | 25% |
+| A congested entry announces instead of pushing | 3,799 | 1,317 | 23% |
+| A late neighbor gets announcements | 4,494 | 1,327 | 22% |
+| A lagging node makes no second request to a neighbor | 3,383 | 1,090 | 18% |
+| Without the wait of the third row | 3,544 | 507 | 22% |
+| A batch is forwarded although its certificate came first | 3,667 | **500** | 23% |
+
+The runs are chaotic, so a difference of 20% in the highest value means nothing. These did not help: a wait of 800 or 1,600 ms in a congested region (4,039 and 6,489 ms,
+because a pull from another region also moves work to faster machines); one first repairer instead of a third of the region (3,769 ms, and it does not settle beside
+dropping liars); no announcements of what an entry has pushed (equal here, and 2,072 instead of 1,274 ms at the onset of dropping liars); a shorter hold of congestion.
+
+**Subscriptions stay.** Without them the burst is the same (3,596; 476 ms), but 10 dropping liars among 32 nodes cost 1,207 ms for good, instead of 393.
+
+**Late neighbors pull.** One of 32 nodes with 0.3 cores for 4 s: with pushes for up to 1.5 s it peaked at 4,119 ms and was current 4 s after the fault. With announcements it had
+3,253 ms and 2 s. The first version had found the opposite, because it held announcements back for the node's own queue.
+
+### Frames, not bytes, kept a starved node behind
+
+In `starved_node_stays_current_once_its_queue_has_drained`, the node has 15% more CPU than receiving takes. It got 400 acks and 230 link updates a second, sent as many,
+and paid two more frames for each pulled batch. Its p99 rose to 4,372 ms. Now:
+
+| Change | Highest p99 of that test, in ms |
+|---|---|
+| No empty link update; no end frame after a response from memory; no announcements to a congested node of what its entry offers; a *write interval* that grows with the queue | 1,750, and it does not settle |
+| The interval also thins the neighbors' own acks, which had flushed every write, and the node's own acks | 477, and then about 230 |
+
+The node's own tick must not follow that interval: at 240 ms, its window allowed a catch-up half of the rate.
+
+### Repeats on a full link
+
+`burst_above_the_capacity_of_all_nodes_drains_with_few_duplicates` ended at 180 to 940 ms with each small change of a constant. Counting bytes by cause showed that up to 25% of one
+node's input repeated requests whose responses waited in its own queue. A congested node now counts each batch of a peer as progress of the later requests, and a timeout covers
+the queues at both ends. The copies per node fell from 1.05 to 1.00, and the test ends at 145 to 180 ms with all five sets of constants. The measured queue also decays
+instead of dropping to zero, because connections are read in turn.
+
+Two more faults: a node that was behind waited for pushes that were not coming, so across 200 ms it never got under the lag at which they resume. And it could not
+subscribe for 5 s afterwards, which a node without neighbors needs.

@@ -72,7 +72,7 @@ a node that has chosen a relay.
 ## What liars cost
 
 Liars can have their batches certified without the victims. Honest batches that depend on those must
-wait until the victims have them, which is what the [leases](../docs/relays.md#fetching-gaps) of rule R6 are for. The
+wait until the victims have them, which is what the leases of rule R6 are for. The
 target is that honest senders' completion p99 exceeds that with the same nodes silent by at most the
 largest round trip, and does not grow.
 
