@@ -12,7 +12,6 @@ use parking_lot::Mutex;
 use rivenhall_protocol::SharedCommittee;
 use rustls::{CertificateError, ClientConfig};
 use tokio::time::Instant;
-use tokio_rustls::TlsConnector;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
@@ -60,7 +59,7 @@ pub struct Connector {
 }
 
 struct Credentials {
-    connector: TlsConnector,
+    config: Arc<ClientConfig>,
     /// Taken before the files were parsed, so that a concurrent change causes another reload.
     file_hash: u64,
 }
@@ -109,7 +108,7 @@ impl Connector {
         // A node refuses a certificate without a client name, and says why.
         let client_name = tls::find_client_name(&chain[0]).unwrap_or_default();
         let tls =
-            Arc::new(Mutex::new(Credentials { connector: load_tls(&profile, firm)?, file_hash }));
+            Arc::new(Mutex::new(Credentials { config: load_tls(&profile, firm)?, file_hash }));
         Ok(Self {
             committee: SharedCommittee::new(committee.into()),
             firm: firm.name.clone(),
@@ -205,11 +204,11 @@ impl Connector {
             .map_err(|error| self.classify_error(endpoint.clone(), &error))
     }
 
-    fn reload_tls(&self) -> TlsConnector {
+    fn reload_tls(&self) -> Arc<ClientConfig> {
         let (mut tls, file_hash) = (self.tls.lock(), hash_credential_files(&self.profile));
         // Parsing takes several times the CPU time of a handshake.
         if file_hash == tls.file_hash {
-            return tls.connector.clone();
+            return tls.config.clone();
         }
         let path = &self.profile.committee;
         // Only the firm's authority is needed, and validating every node's key is slow.
@@ -220,10 +219,10 @@ impl Connector {
             load_tls(&self.profile, firm.ok_or_else(create_error)?)
         });
         match result {
-            Ok(connector) => *tls = Credentials { connector, file_hash },
+            Ok(config) => *tls = Credentials { config, file_hash },
             Err(error) => tracing::warn!("keeping the previous TLS credentials: {error}"),
         }
-        tls.connector.clone()
+        tls.config.clone()
     }
 
     fn classify_error(
@@ -317,7 +316,7 @@ fn hash_credential_files(profile: &Profile) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one(paths.map(|path| std::fs::read(path).ok()))
 }
 
-fn load_tls(profile: &Profile, firm: &FirmEntry) -> Result<TlsConnector, FileError> {
+fn load_tls(profile: &Profile, firm: &FirmEntry) -> Result<Arc<ClientConfig>, FileError> {
     let root_store = firm
         .parse_root_store()
         .map_err(|error| FileError::new_invalid(&profile.committee, error))?;
@@ -331,5 +330,5 @@ fn load_tls(profile: &Profile, firm: &FirmEntry) -> Result<TlsConnector, FileErr
             FileError::new_invalid(&profile.key, reason)
         })?;
     config.alpn_protocols = vec![b"h2".to_vec()];
-    Ok(Arc::new(config).into())
+    Ok(Arc::new(config))
 }
