@@ -17,7 +17,8 @@ use crate::state::{Chain, DurableState};
 use crate::types::ack::VerifiedAck;
 use crate::types::chain_vector::Position;
 use crate::types::header::{Header, Slot};
-use crate::types::ids::{Height, LogIndex, NodeId};
+use crate::types::ids::{Height, Incarnation, LogIndex, NodeId};
+use crate::types::progress::Progress;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Tally {
@@ -31,6 +32,8 @@ pub(crate) struct Tally {
     incarnation_sum: u128,
     excluded: Vec<NodeId>,
     own_report: OwnReport,
+    /// By chain, the incarnation for which `early_reports` has counted: that of this node's tip.
+    tip_incarnations: Vec<Incarnation>,
     logged_acks: AckStream,
     node_count: usize,
     max_faulty: usize,
@@ -46,6 +49,7 @@ impl Tally {
             votes: VoteIndex::new(committee),
             reports: ReportCounters::default(),
             early_reports: ReportCounters::default(),
+            tip_incarnations: Vec::new(),
             incarnation_sum: 0,
             excluded: Vec::new(),
             own_report: OwnReport::Valid,
@@ -235,7 +239,15 @@ impl Tally {
         recent_announcers: &[NodeId],
         state: &DurableState,
     ) -> bool {
+        let is_own_eligible = || state.get_tip_entry(chain).is_eligible(incarnation);
         self.update_incarnations(recent_announcers, state);
+        if self.tip_incarnations.get(chain.index()) != Some(&incarnation) {
+            if !is_own_eligible() {
+                return false;
+            }
+            self.tip_incarnations = state.list_tip_entries().map(|it| it.tip.incarnation).collect();
+            self.early_reports = ReportCounters::default();
+        }
         list_exclusions(recent_announcers).any(|excluded| {
             let min_peer_count =
                 self.max_faulty + 1 + usize::from(excluded.contains(&state.node()));
@@ -243,24 +255,23 @@ impl Tally {
                 self.early_reports.get_counter(!excluded.is_empty(), true, self.node_count);
             counter.update_reports(|signer| {
                 let ack = self.queues.find_current(signer, excluded, state)?;
-                (signer != state.node()).then(|| Arc::clone(&ack.progress))
+                (signer != state.node()).then(|| select_eligible(ack, &self.tip_incarnations))
             });
-            // That count ignores eligibility, but reads no ack.
-            if counter.count_reports(chain, height) < min_peer_count
-                || !state.get_tip_entry(chain).is_eligible(incarnation)
-            {
-                return false;
-            }
-            let is_eligible = |&peer: &NodeId| {
-                self.queues.find_current(peer, excluded, state).is_some_and(|ack| {
-                    ack.progress.delivered[chain] >= height
-                        && ack.get_entry(chain).is_eligible(incarnation)
-                })
-            };
-            let peers = state.committee().node_ids().filter(|&peer| peer != state.node());
-            peers.filter(is_eligible).nth(min_peer_count - 1).is_some()
+            counter.count_reports(chain, height) >= min_peer_count && is_own_eligible()
         })
     }
+}
+
+/// B10: the reports of `ack`, with zero on each chain where it is not eligible for that chain's entry
+/// of `incarnations`.
+fn select_eligible(ack: &VerifiedAck, incarnations: &[Incarnation]) -> Arc<Progress> {
+    let mut progress = Arc::clone(&ack.progress);
+    for ((entry, &incarnation), chain) in ack.tips.iter().zip(incarnations).zip(0..) {
+        if !entry.is_eligible(incarnation) {
+            Arc::make_mut(&mut progress).delivered[NodeId(chain)] = Height(0);
+        }
+    }
+    progress
 }
 
 /// The highest height that `rank` of `heights` reach. Panics if there are fewer, or `rank` is 0.
