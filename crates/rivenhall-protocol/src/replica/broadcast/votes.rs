@@ -28,7 +28,7 @@ fn to_key(tip: Tip) -> TipKey {
 
 #[derive(Clone, Default)]
 struct TipVotes {
-    tip: Tip,
+    key: TipKey,
     ids: Vec<AckId>,
 }
 
@@ -36,15 +36,15 @@ struct TipVotes {
 struct ChainVotes {
     /// In the order of their arrival. Some may have left their queue.
     acks: BTreeMap<TipKey, Vec<AckId>>,
-    /// Votes that are not in `acks` yet, by their height modulo a power of two. An insertion here
-    /// reads a third of the cache lines.
+    /// Later votes, by their height modulo a power of two. They move to `acks` only when another tip
+    /// needs their buffer, so a node without lag allocates nothing for a vote.
     buffers: Box<[TipVotes]>,
     /// In both.
     vote_count: usize,
     pruning_threshold: usize,
     /// These two are as of the last [`VoteIndex::update_chain`].
     certified_height: Height,
-    stored_digest: Digest,
+    stored_tip: Tip,
     /// One bit per signer that may have a vote for a stored batch, and how many are set.
     voters: Box<[u64]>,
     voter_count: usize,
@@ -61,38 +61,54 @@ impl ChainVotes {
     #[inline]
     fn insert_vote(&mut self, tip: Tip, id: AckId) {
         let index = self.get_buffer_index(tip.height);
-        if self.buffers[index].tip != tip {
+        if self.buffers[index].key != to_key(tip) {
             self.flush_buffer(index);
-            self.buffers[index].tip = tip;
+            self.buffers[index].key = to_key(tip);
         }
         self.buffers[index].ids.push(id);
         self.vote_count += 1;
     }
 
     fn flush_buffer(&mut self, index: usize) {
-        let TipVotes { tip, ids } = &mut self.buffers[index];
-        if tip.height <= self.certified_height {
-            self.vote_count -= ids.len();
-        } else if !ids.is_empty() {
-            self.acks.entry(to_key(*tip)).or_default().extend_from_slice(ids);
+        let TipVotes { key, ids } = &mut self.buffers[index];
+        if !ids.is_empty() {
+            self.acks.entry(*key).or_default().append(ids);
         }
-        ids.clear();
     }
 
-    /// Starts from the votes for the uncertified batches of `chain`.
-    fn count_voters(&mut self, chain: &Chain) {
-        self.voters.fill(0);
-        for tip in chain.uncertified_batches().map(|batch| batch.header.tip()) {
-            let buffer = &self.buffers[self.get_buffer_index(tip.height)];
-            let buffered = Some(&buffer.ids).filter(|_| buffer.tip == tip);
-            for ids in buffered.into_iter().chain(self.acks.get(&to_key(tip))) {
-                for id in ids {
-                    set_bit(&mut self.voters, id.signer());
-                }
+    /// The votes for `tip`, newest first.
+    fn list_votes(&self, tip: Tip) -> impl Iterator<Item = AckId> {
+        let buffer = &self.buffers[self.get_buffer_index(tip.height)];
+        let buffered = if buffer.key == to_key(tip) { &buffer.ids[..] } else { &[] };
+        let earlier = self.acks.get(&to_key(tip)).map_or(&[][..], Vec::as_slice);
+        buffered.iter().rev().chain(earlier.iter().rev()).copied()
+    }
+
+    fn remove_certified(&mut self, certified_height: Height) {
+        let heights = self.certified_height.next().0..=certified_height.0;
+        for height in heights.take(self.buffers.len()) {
+            let buffer = &mut self.buffers[self.get_buffer_index(Height(height))];
+            if buffer.key.0 <= certified_height {
+                self.vote_count -= buffer.ids.len();
+                buffer.ids.clear();
             }
         }
-        self.voter_count = self.voters.iter().map(|word| word.count_ones() as usize).sum();
-        self.missing_count = 0;
+        while let Some(entry) = self.acks.first_entry().filter(|it| it.key().0 <= certified_height)
+        {
+            self.vote_count -= entry.remove().len();
+        }
+        self.certified_height = certified_height;
+    }
+
+    /// Adds the votes for the uncertified batches of `chain`, without the first `counted_count`.
+    fn count_voters(&mut self, chain: &Chain, counted_count: usize) {
+        let mut voters = std::mem::take(&mut self.voters);
+        for batch in chain.uncertified_batches().skip(counted_count) {
+            self.list_votes(batch.header.tip())
+                .for_each(|id| _ = set_bit(&mut voters, id.signer()));
+        }
+        self.voter_count = voters.iter().map(|word| word.count_ones() as usize).sum();
+        (self.voters, self.missing_count) = (voters, 0);
     }
 
     fn may_have_quorum(&self, quorum: usize) -> bool {
@@ -194,14 +210,16 @@ impl VoteIndex {
         let (certified_height, stored) =
             (chain.certified_height(), Tip::from_header(chain.stored_header()));
         self.stored_heights[sender.index()] = stored.height.max(certified_height);
-        if (votes.certified_height, votes.stored_digest) != (certified_height, stored.digest) {
-            (votes.certified_height, votes.stored_digest) = (certified_height, stored.digest);
-            while let Some(entry) =
-                votes.acks.first_entry().filter(|it| it.key().0 <= certified_height)
-            {
-                votes.vote_count -= entry.remove().len();
+        let previous = std::mem::replace(&mut votes.stored_tip, stored);
+        let has_certified = votes.certified_height != certified_height;
+        if has_certified || previous != stored {
+            let mut counted_count = previous.height.count_above(certified_height);
+            if has_certified || !chain.is_pending(previous) {
+                votes.remove_certified(certified_height);
+                votes.voters.fill(0);
+                counted_count = 0;
             }
-            votes.count_voters(chain);
+            votes.count_voters(chain, counted_count);
         }
         votes.may_have_quorum(self.quorum) && stored.height > certified_height
     }
@@ -225,17 +243,13 @@ impl VoteIndex {
                 .take(committee.max_certificate_headers());
             batches.take_while(|it| it.header.epoch <= committee.epoch()).map(|it| it.header.tip())
         };
-        for tip in list_stored().take(votes.buffers.len()) {
-            votes.flush_buffer(votes.get_buffer_index(tip.height));
-        }
-        let tips = Vec::from_iter(
-            list_stored().filter_map(|tip| Some((tip, votes.acks.get(&to_key(tip))?))),
-        );
+        let has_votes = |&tip: &Tip| votes.list_votes(tip).next().is_some();
+        let tips = Vec::from_iter(list_stored().filter(has_votes));
         let mut max_count = 0;
         for excluded in list_exclusions(excluded) {
             // B8: one sender incarnation. It never falls along a chain.
-            for group in tips.chunk_by(|low, high| low.0.incarnation == high.0.incarnation).rev() {
-                let selected = select_votes(group, excluded, queues, state);
+            for group in tips.chunk_by(|low, high| low.incarnation == high.incarnation).rev() {
+                let selected = select_votes(votes, group, excluded, queues, state);
                 if selected.len() == quorum {
                     return Some(selected);
                 }
@@ -257,16 +271,17 @@ fn set_bit(words: &mut [u64], node: NodeId) -> bool {
 /// Each signer's highest vote for one of the ascending `tips`, in its newest ack that satisfies B8.
 /// Returns the q highest of those.
 fn select_votes(
-    tips: &[(Tip, &Vec<AckId>)],
+    index: &ChainVotes,
+    tips: &[Tip],
     excluded: &[NodeId],
     queues: &mut AckQueues,
     state: &DurableState,
 ) -> Vec<(Height, AckId)> {
     let (node_count, quorum) = (state.committee().size(), state.committee().quorum());
     let (mut votes, mut has_voted) = (Vec::with_capacity(node_count), vec![false; node_count]);
-    for (tip, ids) in tips.iter().rev() {
+    for &tip in tips.iter().rev() {
         let higher_count = votes.len();
-        for &id in ids.iter().rev() {
+        for id in index.list_votes(tip) {
             let has_voted = &mut has_voted[id.signer().index()];
             if !*has_voted && queues.get_mut(id).is_some_and(|it| it.is_current(excluded, state)) {
                 *has_voted = true;
