@@ -24,7 +24,6 @@ impl AffinePoint {
         Self { factors: [y.subtract(&x), y.add(&x)].map(Element::to_words), twice_d_t }
     }
 
-    /// A sum's entries are rarely in the cache. Requesting all first makes the misses overlap.
     #[inline(always)]
     pub(crate) fn prefetch_lines(&self) {
         #[cfg(target_arch = "x86_64")]

@@ -12,6 +12,10 @@ use crate::field::{Element, FieldVector};
 use crate::point::{PointVector, compress_points};
 use crate::table::PointTable;
 
+/// A table's entries are rarely in the cache. They are requested this many additions ahead, so that
+/// the misses overlap with the arithmetic.
+const PREFETCH_DISTANCE: usize = 3;
+
 /// The expression `aP + bQ`.
 pub type Sum<'a> = [(Scalar, &'a PointTable); 2];
 
@@ -42,15 +46,29 @@ fn compute_in_lanes<V: FieldVector<LANE_COUNT>, const LANE_COUNT: usize>(
     sums: &[Sum],
 ) -> Vec<CompressedEdwardsY> {
     let identity = PointVector::<V, LANE_COUNT>::create_identity(token);
-    let (mut terms, mut vectors) = (Vec::with_capacity(128), Vec::with_capacity(LANE_COUNT));
+    let group_length = sums.len().min(LANE_COUNT);
+    let mut terms = Vec::with_capacity(96 * group_length);
+    let (mut term_counts, mut vectors) =
+        (Vec::with_capacity(group_length), Vec::with_capacity(group_length));
     let mut points = Vec::with_capacity(sums.len());
     for group in sums.chunks(LANE_COUNT) {
-        vectors.clear();
+        terms.clear();
+        term_counts.clear();
         for sum in group {
-            terms.clear();
+            let start = terms.len();
             sum.iter().for_each(|(scalar, table)| table.select_terms(scalar, &mut terms));
+            term_counts.push(terms.len() - start);
+        }
+        let mut unrequested = terms.iter();
+        let mut prefetch_terms =
+            |count| unrequested.by_ref().take(count).for_each(|term| term.0.prefetch_lines());
+        prefetch_terms(PREFETCH_DISTANCE * LANE_COUNT);
+        let mut steps = terms.as_chunks().0.iter();
+        vectors.clear();
+        for term_count in &term_counts {
             let mut vector = identity;
-            for lanes in terms.as_chunks().0 {
+            for lanes in steps.by_ref().take(term_count / LANE_COUNT) {
+                prefetch_terms(LANE_COUNT);
                 vector.add_terms(token, lanes);
             }
             vectors.push(vector);

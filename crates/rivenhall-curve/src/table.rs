@@ -25,12 +25,8 @@ pub enum DigitBits {
 }
 
 impl DigitBits {
-    /// For tables that are read in turn. Without SIMD, halving the additions is worth up to 97 MiB.
+    /// For tables that are read in turn. Halving the additions is worth up to 97 MiB.
     pub fn from_table_count(table_count: usize) -> Self {
-        #[cfg(target_arch = "x86_64")]
-        if crate::field::ifma::detect_support().is_some() {
-            return Self::Four;
-        }
         if table_count <= 256 { Self::Eight } else { Self::Four }
     }
 }
@@ -66,9 +62,7 @@ impl PointTable {
             // A digit above `radix / 2` is replaced by `digit - radix`, and a carry.
             let digit = (bits & (radix - 1)) + usize::from(is_negative);
             is_negative = digit > radix / 2;
-            let point = &row[digit.min(radix - digit)];
-            point.prefetch_lines();
-            terms.push((point, is_negative));
+            terms.push((&row[digit.min(radix - digit)], is_negative));
         }
     }
 }
