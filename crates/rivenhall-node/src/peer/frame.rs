@@ -21,7 +21,7 @@ use super::error::ConnectionError;
 
 /// The most that one system call writes, and that TLS buffers for a stalled peer.
 pub(super) const MAX_WRITE_BYTES: usize = 512 << 10;
-/// Gathered frames are written at this size, because a priority message cannot overtake them.
+/// No frame joins this many gathered bytes, because a priority message cannot overtake them.
 const FLUSH_THRESHOLD_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,6 +80,7 @@ pub(super) struct FrameWriter<S> {
     ack_encoder: AckEncoder,
     frames: Vec<([u8; 5], Encoded)>,
     size_bytes: usize,
+    payload_bytes: usize,
     created_at: Instant,
     has_timestamp: bool,
 }
@@ -91,6 +92,7 @@ impl<S: AsyncWrite + Unpin> FrameWriter<S> {
             ack_encoder: AckEncoder::new(committee),
             frames: Vec::new(),
             size_bytes: 0,
+            payload_bytes: 0,
             created_at: Instant::now(),
             has_timestamp: false,
         }
@@ -109,18 +111,29 @@ impl<S: AsyncWrite + Unpin> FrameWriter<S> {
         let mut bytes = [kind; 5];
         bytes[1..].copy_from_slice(&value.to_be_bytes());
         self.size_bytes += bytes.len() + body.size_bytes();
+        self.payload_bytes += body.payload.len();
         self.frames.push((bytes, body));
     }
 
-    pub(super) async fn write_message(&mut self, message: Encoded) -> io::Result<()> {
+    pub(super) fn push_message(&mut self, message: Encoded) -> io::Result<()> {
         let size_bytes = u32::try_from(message.size_bytes()).map_err(io::Error::other)?;
-        self.write_frame(FrameHeader::Message { size_bytes }, message).await
+        self.push_timed_frame(FrameHeader::Message { size_bytes }, message);
+        Ok(())
     }
 
-    pub(super) async fn write_ack(&mut self, ack: &VerifiedAck) -> io::Result<()> {
+    pub(super) fn push_ack(&mut self, ack: &VerifiedAck) {
         let body = self.ack_encoder.encode_ack(ack);
-        self.write_frame(FrameHeader::CompactAck { size_bytes: body.size_bytes() as u32 }, body)
-            .await
+        self.push_timed_frame(
+            FrameHeader::CompactAck { size_bytes: body.size_bytes() as u32 },
+            body,
+        );
+    }
+
+    /// Call this before each frame. One without a payload may follow payloads of any size, so that an
+    /// ack shares the system call of its batch.
+    pub(super) async fn flush_if_full(&mut self, has_payload: bool) -> io::Result<()> {
+        let size_bytes = self.size_bytes - if has_payload { 0 } else { self.payload_bytes };
+        if size_bytes >= FLUSH_THRESHOLD_BYTES { self.flush().await } else { Ok(()) }
     }
 
     pub(super) fn push_padding(&mut self, size_bytes: usize) {
@@ -132,13 +145,12 @@ impl<S: AsyncWrite + Unpin> FrameWriter<S> {
         }
     }
 
-    async fn write_frame(&mut self, header: FrameHeader, body: Encoded) -> io::Result<()> {
+    fn push_timed_frame(&mut self, header: FrameHeader, body: Encoded) {
         if !std::mem::replace(&mut self.has_timestamp, true) {
             let time_ms = self.created_at.elapsed().as_millis() as u32;
             self.push_frame(FrameHeader::Timestamp { time_ms }, Encoded::default());
         }
         self.push_frame(header, body);
-        if self.size_bytes >= FLUSH_THRESHOLD_BYTES { self.flush().await } else { Ok(()) }
     }
 
     pub(super) fn has_frames(&self) -> bool {
@@ -158,7 +170,7 @@ impl<S: AsyncWrite + Unpin> FrameWriter<S> {
             }
         }
         self.frames.clear();
-        (self.size_bytes, self.has_timestamp) = (0, false);
+        (self.size_bytes, self.payload_bytes, self.has_timestamp) = (0, 0, false);
         self.stream.flush().await
     }
 }

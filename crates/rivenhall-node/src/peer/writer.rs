@@ -35,7 +35,7 @@ pub(super) async fn write_frames(
     loop {
         tokio::select! {
             Some(frame) = async { intercepted_frames.as_mut()?.recv().await } => {
-                stream.write_message(frame).await?;
+                stream.push_message(frame)?;
             }
             () = connection.live.wait_for_frames() => {
                 write_live_frames(&connection, &mut stream).await?;
@@ -47,7 +47,9 @@ pub(super) async fn write_frames(
                 // Live traffic waits for at most one frame of a response, and cannot starve it.
                 for message in messages? {
                     write_live_frames(&connection, &mut stream).await?;
-                    send_message(&connection, &mut stream, message).await?;
+                    stream.flush_if_full(true).await?;
+                    push_message(&connection, &mut stream, message)?;
+                    stream.flush_if_full(true).await?;
                 }
             }
         }
@@ -67,10 +69,12 @@ async fn write_live_frames(
     for header in pong.into_iter().chain(frames.heartbeat) {
         stream.push_frame(header, Encoded::default());
     }
-    write_priority_messages(connection, stream).await?;
+    push_priority_messages(connection, stream)?;
     let mut block = connection.datagram_path.as_ref().and_then(Path::start_block);
     for outgoing in frames.messages.into_messages() {
-        if let Outgoing::Batch(_) | Outgoing::Message(PeerMessage::Batch(_)) = outgoing {
+        let is_batch =
+            matches!(outgoing, Outgoing::Batch(_) | Outgoing::Message(PeerMessage::Batch(_)));
+        if is_batch {
             connection.batch_notify.notify_one();
             connection.datagram_path.iter().for_each(Path::record_batch);
         }
@@ -78,22 +82,24 @@ async fn write_live_frames(
         {
             continue;
         }
+        stream.flush_if_full(is_batch).await?;
+        push_priority_messages(connection, stream)?;
         if let Outgoing::Message(PeerMessage::Ack(ack)) = &outgoing
             && connection.transport.config.interceptor.is_none()
         {
-            stream.write_ack(ack).await?;
+            stream.push_ack(ack);
         } else if let Outgoing::Message(message) = &outgoing {
-            send_message(connection, stream, message.encode()).await?;
+            push_message(connection, stream, message.encode())?;
         } else if let Outgoing::Batch(index) = outgoing
             && let Some(batch) = connection.transport.store.get_cached_batch(index)
         {
-            send_message(connection, stream, PeerMessage::Batch(batch).encode()).await?;
+            push_message(connection, stream, PeerMessage::Batch(batch).encode())?;
         } else {
             for message in load_messages(&connection.transport, outgoing).await? {
-                send_message(connection, stream, message).await?;
+                stream.flush_if_full(true).await?;
+                push_message(connection, stream, message)?;
             }
         }
-        write_priority_messages(connection, stream).await?;
     }
     stream.push_padding(frames.padding_bytes);
     if let Some((path, block)) = connection.datagram_path.as_ref().zip(block) {
@@ -102,24 +108,24 @@ async fn write_live_frames(
     Ok(())
 }
 
-async fn write_priority_messages(
+fn push_priority_messages(
     connection: &Connection,
     stream: &mut BufferedStream,
 ) -> Result<(), ConnectionError> {
     for message in connection.live.take_priority_messages() {
-        send_message(connection, stream, message.encode()).await?;
+        push_message(connection, stream, message.encode())?;
     }
     Ok(())
 }
 
-async fn send_message(
+fn push_message(
     connection: &Connection,
     stream: &mut BufferedStream,
     message: Encoded,
 ) -> Result<(), ConnectionError> {
     match &connection.transport.config.interceptor {
         Some(interceptor) => interceptor.handle_outgoing(connection.peer, &message),
-        None => stream.write_message(message).await?,
+        None => stream.push_message(message)?,
     }
     Ok(())
 }
