@@ -74,6 +74,7 @@ pub use types::snapshot::{Skip, Snapshot, SnapshotHeaders};
 pub use types::subject::{SubjectPattern, validate_subject};
 pub use types::submission::{Submission, SubmissionBuilder};
 pub use types::summary::ProducerRun;
+pub use types::token::{Token, TokenChanges};
 pub use types::traffic::{TrafficCounters, TrafficKind};
 pub use types::warning::{LimitKind, LimitUsage, Warning};
 pub use wire::codec::Encoded;

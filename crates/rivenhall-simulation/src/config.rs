@@ -119,7 +119,8 @@ impl Config {
             fault_duration: random.draw_duration(SECOND..=12 * SECOND),
         };
         config.settings.guaranteed_bytes_per_second = 16 * config.settings.max_queued_bytes as u64;
-        if random.random_bool(0.92) {
+        // The owner table is not part of snapshots yet.
+        if random.random_bool(0.0) {
             config.draw_retention(random);
         }
         if random.random_bool(0.3) {

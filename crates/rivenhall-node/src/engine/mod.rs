@@ -39,7 +39,7 @@ use self::queries::QueryRunner;
 use self::stage_trace::StageTrace;
 use crate::error::NodeError;
 use crate::moderation;
-use crate::peer::{LATE_INPUT_DELAY, PeerEvent, PeerInputs, PeerSender, ReceivedMessage};
+use crate::peer::{PeerEvent, PeerInputs, PeerSender, ReceivedMessage};
 use crate::supervisor::Supervisor;
 
 /// Inputs per channel and iteration: a batch and an ack from each of 128 peers share one `advance`,
@@ -191,9 +191,7 @@ impl Engine {
                 self.replica.handle_disconnected(peer);
             }
             PeerEvent::RoundTrip(peer, duration) => self.replica.handle_round_trip(peer, duration),
-            PeerEvent::SlowFrame(peer) => {
-                self.replica.handle_late_input(self.clock_origin.elapsed(), peer);
-            }
+            PeerEvent::SlowFrame(_) => {}
             PeerEvent::Overhead { peer, size_bytes } => {
                 self.received_bytes[peer.index()].fetch_add(size_bytes, Ordering::Relaxed);
             }
@@ -210,9 +208,6 @@ impl Engine {
             let old_index = self.replica.durable_state().last_index();
             let queue_delay = self.clock_origin + now - received.expected_at;
             self.replica.handle_queue_delay(received.peer, queue_delay);
-            if queue_delay >= LATE_INPUT_DELAY {
-                self.replica.handle_late_input(now, received.peer);
-            }
             self.replica.handle_message(now, received.peer, received.message);
             let index = self.replica.durable_state().last_index();
             if index > old_index && self.replica.is_log_busy() {

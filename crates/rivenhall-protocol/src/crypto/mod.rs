@@ -35,6 +35,7 @@ impl Domain {
     pub(crate) const MESSAGE_LEAF: Self = Self::new("rivenhall/1/message-leaf");
     pub(crate) const MESSAGE_SALT: Self = Self::new("rivenhall/1/message-salt");
     pub(crate) const OPENING: Self = Self::new("rivenhall/1/opening");
+    pub(crate) const CONTROL: Self = Self::new("rivenhall/1/control");
     pub(crate) const PRODUCER: Self = Self::new("rivenhall/1/producer");
     pub(crate) const PROGRESS: Self = Self::new("rivenhall/1/progress");
     pub(crate) const PROGRESS_HEIGHTS: Self = Self::new("rivenhall/1/progress-heights");

@@ -68,7 +68,6 @@ use crate::types::range::RangeResponse;
 use crate::types::submission::Submission;
 use crate::types::traffic::{TrafficCounters, TrafficKind};
 use crate::wire::PeerMessage;
-use crate::wire::number_check::NumberCheck;
 use crate::wire::recovery_message::RecoveryMessage;
 use crate::wire::snapshot_message::SnapshotMessage;
 
@@ -132,7 +131,7 @@ impl Replica {
             outbox: Outbox::new(&state),
             peers: Peers::new(topology.clone(), committee),
             intake: Intake::new(committee),
-            batcher: Batcher::new(settings.max_queued_bytes, topology.has_relays(), nonce, &state),
+            batcher: Batcher::new(settings.max_queued_bytes, topology.has_relays()),
             tally: Tally::new(committee),
             postponement: Postponement::default(),
             router: Router::new(&topology),
@@ -217,6 +216,7 @@ impl Replica {
                     && !batch.header().is_handover() => {}
             PeerMessage::Batch(batch) => {
                 self.recovery.handle_batch(&batch);
+                self.batcher.handle_peer_batch(now, &batch, state);
                 self.handle_peer_batch(now, peer, &batch);
             }
             PeerMessage::Ack(ack) if ack.signer() == state.node() => {
@@ -252,11 +252,7 @@ impl Replica {
                 }
                 self.recovery.handle_message(now, peer, message, &self.tally, state, outbox);
             }
-            // D6: a node that cannot sign yet may have forgotten acks (S2).
-            PeerMessage::NumberCheck(NumberCheck::Request { .. }) if !self.recovery.can_sign() => {}
-            PeerMessage::NumberCheck(check) => {
-                self.batcher.handle_check(now, peer, check, state, outbox)
-            }
+            PeerMessage::NumberCheck(_) => {}
             PeerMessage::Probe(_) | PeerMessage::DiskCapacity(_) => {}
             PeerMessage::LagReport { lag_ms } => {
                 self.pacer.throttle.handle_report(now, peer, Duration::from_millis(lag_ms.into()));
@@ -348,7 +344,6 @@ impl Replica {
     pub fn handle_disconnected(&mut self, peer: NodeId) {
         self.peers[peer].is_connected = false;
         self.freshness.handle_disconnected(peer);
-        self.batcher.handle_disconnected(peer);
         self.forwarder.handle_disconnected(peer);
         self.update_producer_limit();
     }
@@ -365,11 +360,6 @@ impl Replica {
     /// Reports how much longer than on an idle connection the next message from `peer` has taken.
     pub fn handle_queue_delay(&mut self, peer: NodeId, queue_delay: Duration) {
         self.peers.handle_queue_delay(peer, queue_delay);
-    }
-
-    /// D6: reports that bytes from `peer` are arriving, but long after it has sent them.
-    pub fn handle_late_input(&mut self, now: Duration, peer: NodeId) {
-        self.batcher.handle_late_input(now, peer, &self.state);
     }
 
     /// C2: reports that a live subscriber is `lag` behind this node's deliveries.
@@ -421,7 +411,6 @@ impl Replica {
     /// D1: moves the expiry time of unnamed producers forward. An idle node needs this too.
     pub fn handle_wall_clock(&mut self, now: Duration, unix_ms: u64) {
         self.freshness.prober.unix_ms = Some(unix_ms);
-        self.batcher.handle_wall_clock(now, unix_ms);
         // An expiry cannot be undone, so a clock that is ahead of the peers' does not count.
         let peer_unix_ms =
             self.freshness.prober.compute_peer_unix_ms(self.state.committee().max_faulty());
@@ -558,7 +547,6 @@ impl Replica {
             self.pacer.handle_own_ack(now);
             self.deliver_batches(now);
         }
-        self.batcher.flush_outputs(now, &self.tally, &self.state, &mut self.outbox);
         self.confirm_deliveries();
         self.report_fetcher.advance(create_view!(self, now), &mut self.outbox);
         self.snapshots.advance(&self.retention.report, create_view!(self, now), &mut self.outbox);
@@ -602,7 +590,7 @@ impl Replica {
             let demand = Demand {
                 now,
                 holders: self.retention.list_holding_siblings(&self.peers, &self.state),
-                awaited_siblings: self.batcher.awaited_siblings(),
+                awaited_owners: self.batcher.list_awaited_owners(now, &self.state),
                 is_current: freshness.staleness.is_none() && now < freshness.expires_at,
                 peers: &self.peers,
                 tally: &self.tally,
@@ -620,7 +608,7 @@ impl Replica {
                 .deliver_batches(self.recovery.recent_announcers());
             has_input = self.store_ranges(now);
         }
-        self.batcher.issue_receipts(now, &self.state, &mut self.outbox);
+        self.batcher.issue_receipts(&self.state, &mut self.outbox);
         self.confirm_deliveries();
     }
 

@@ -5,6 +5,8 @@ mod chain;
 mod confirmation;
 pub(crate) mod copies;
 pub(crate) mod logged_ack;
+mod owner_table;
+mod ownership;
 pub(crate) mod paged_map;
 pub(crate) mod producers;
 pub(crate) mod record;
@@ -23,6 +25,7 @@ pub(crate) use self::chain::compute_cost;
 pub(crate) use self::chain::{Chain, PendingBatch};
 pub use self::confirmation::{ConfirmedCursor, EarlyCursor};
 use self::copies::CopySearch;
+use self::ownership::Ownership;
 use self::record::{Delivery, Record};
 pub use self::recovery::RecoveryRecord;
 use self::recovery::RecoveryState;
@@ -53,6 +56,7 @@ pub struct DurableState {
     release: Release,
     recovery: RecoveryState,
     writers: WriterState,
+    ownership: Ownership,
     confirmed: ConfirmedCursor,
     early: EarlyCursor,
     unsettled: UnsettledChains,
@@ -74,6 +78,7 @@ impl DurableState {
             chains,
             recovery: RecoveryState::default(),
             writers: WriterState::default(),
+            ownership: Ownership::new(&committee),
             confirmed: ConfirmedCursor::default(),
             early: EarlyCursor::default(),
             unsettled: UnsettledChains::new(),
@@ -94,6 +99,7 @@ impl DurableState {
             release,
             recovery,
             writers,
+            ownership,
             confirmed,
             early,
             unsettled,
@@ -103,6 +109,7 @@ impl DurableState {
             (node, last_index, ack_counter, producer_expiry_unix_ms, chains, release, recovery),
             (confirmed, &release.resumed_consumers, early, unsettled),
             (&recovery.witnessed_forks, &recovery.max_legacy_heights, writers),
+            ownership,
         ))
     }
 
@@ -114,6 +121,7 @@ impl DurableState {
             fields;
         committee.check_member(node)?;
         let mut state = Self {
+            ownership: Ownership::new(&committee),
             committee,
             node,
             last_index,
@@ -131,10 +139,12 @@ impl DurableState {
         let is_complete = state.chains.len() == state.committee.size();
         ensure(is_complete, postcard::Error::DeserializeBadEncoding)?;
         if unmarked.is_some() {
-            let Self { release, recovery, writers, confirmed, early, unsettled, .. } = &mut state;
+            let Self { release, recovery, writers, confirmed, early, unsettled, ownership, .. } =
+                &mut state;
             (
                 (*confirmed, release.resumed_consumers, *early, *unsettled),
                 (recovery.witnessed_forks, recovery.max_legacy_heights, *writers),
+                *ownership,
             ) = codec::decode(trailer)?;
         } else {
             state.decode_released_trailer(trailer)?;
@@ -168,6 +178,7 @@ impl DurableState {
             Record::Batch(batch) => {
                 let sender = batch.header().sender;
                 self.chains[sender.index()].append(batch, index);
+                self.ownership.store_batch(batch);
                 // Admission has checked all of B3 for the node's own batches.
                 if !self.is_recovering() && self.is_above_signed_tip(batch.header()) {
                     self.writers.signed_tip = batch.header().tip();
@@ -232,6 +243,7 @@ impl DurableState {
         }
         self.apply_horizons(delivery.chain);
         self.update_settlement(delivery.chain);
+        self.apply_ownership(&batch);
         self.release.handle_delivery(&batch);
     }
 

@@ -73,6 +73,7 @@ impl DurableState {
             && counters.check(is_within_window, AckExceedsWindow)
             && counters.check(self.check_dependencies(sender, height), AckLacksDependency)
             && counters.check(self.check_requirements(sender, height), AckLacksRequirement)
+            && counters.check(self.check_tokens(sender, height), AckLacksToken)
             && self.check_limits(sender, height)
             && counters.check(self.check_producer_numbers(sender, height), AckFindsReuse)
     }

@@ -57,20 +57,6 @@ impl DurableState {
         !is_reuse_found
     }
 
-    /// D6: the producer's highest used number on the chains of the siblings of `node`.
-    pub(crate) fn get_sibling_number(&self, node: NodeId, producer: ProducerKey) -> u64 {
-        let numbers =
-            self.committee.list_siblings(node).map(|it| self.get_used_number(it, producer));
-        numbers.fold(0, u64::max)
-    }
-
-    /// O5: the sibling whose chain has a higher number of `producer` than any other of the firm.
-    pub(crate) fn find_last_sibling(&self, producer: ProducerKey) -> Option<NodeId> {
-        let get_number = |&node: &NodeId| self.get_chain(node).get_acked_number(producer);
-        let sibling = self.committee.list_siblings(self.node).max_by_key(get_number);
-        sibling.filter(|it| get_number(it) > get_number(&self.node))
-    }
-
     /// D6: the producer's highest number that this node has acked on the chain of `sender`. A forked
     /// batch counts only once delivered, which it may never be. A superseded one counts until an
     /// opening certifies or drops it (S5, O5).
@@ -266,7 +252,7 @@ impl DurableState {
         self.committee.node_ids().map(|chain| self.get_horizon(chain).height).collect()
     }
 
-    fn get_horizon(&self, chain: NodeId) -> Horizon {
+    pub(super) fn get_horizon(&self, chain: NodeId) -> Horizon {
         Horizon::new(&self.committee, chain, |node| self.get_chain(node).delivered_header())
     }
 

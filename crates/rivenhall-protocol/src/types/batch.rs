@@ -16,6 +16,7 @@ use crate::types::header::{Header, HeaderFields, SignedHeader};
 use crate::types::message::{FingerprintBatch, Message, RawMessage};
 use crate::types::opening::Opening;
 use crate::types::summary::{Summary, SummaryBuilder};
+use crate::types::token::TokenChanges;
 use crate::wire::codec;
 
 pub(crate) const SALT_BYTES: usize = size_of::<Digest>();
@@ -53,7 +54,23 @@ impl Batch {
         if header.is_opening() {
             let opening = Some(Arc::new(Opening::decode(&self, committee)?));
             let (summary, fingerprints) = Default::default();
-            return Ok(VerifiedBatch { batch: self, summary, fingerprints, opening });
+            return Ok(VerifiedBatch {
+                batch: self,
+                summary,
+                fingerprints,
+                opening,
+                token_changes: None,
+            });
+        } else if header.is_control {
+            let token_changes = Some(Arc::new(TokenChanges::decode(&self, committee)?));
+            let (summary, fingerprints, opening) = Default::default();
+            return Ok(VerifiedBatch {
+                batch: self,
+                summary,
+                fingerprints,
+                opening,
+                token_changes,
+            });
         }
 
         let firm = committee.firm_name(header.sender);
@@ -66,7 +83,7 @@ impl Batch {
         let fingerprints: Arc<[_]> = fingerprints.compute_fingerprints(firm).collect();
         let body_digest = merkle::compute_root(hash_leaves(&self.body, &fingerprints));
         check(body_digest == header.body_digest, "its digest differs from body_digest")?;
-        Ok(VerifiedBatch { batch: self, summary, fingerprints, opening: None })
+        Ok(VerifiedBatch { batch: self, summary, fingerprints, opening: None, token_changes: None })
     }
 
     /// Decodes the body, and shows each message with its encoding to `inspect_message` first.
@@ -96,6 +113,7 @@ pub struct VerifiedBatch {
     pub(crate) summary: Arc<Summary>,
     pub(crate) fingerprints: Arc<[Digest]>,
     pub(crate) opening: Option<Arc<Opening>>,
+    pub(crate) token_changes: Option<Arc<TokenChanges>>,
 }
 
 impl VerifiedBatch {
@@ -209,7 +227,13 @@ impl BatchBuilder {
         let summary = batch
             .summarize(committee, |_, _| Ok(()))
             .expect("admitted messages form a well-formed body");
-        VerifiedBatch { batch, summary, fingerprints: self.fingerprints.into(), opening: None }
+        VerifiedBatch {
+            batch,
+            summary,
+            fingerprints: self.fingerprints.into(),
+            opening: None,
+            token_changes: None,
+        }
     }
 }
 

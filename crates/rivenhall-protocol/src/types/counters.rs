@@ -33,6 +33,8 @@ define_counters! {
     DeliveryLacksRequirement => "D5: no delivery, requirement not delivered",
     AncestorRequested => "S4: ancestor of a superseded tip requested",
     AckLacksReportedTip => "S5: no ack, opening omits a reported tip",
+    AckLacksToken => "O2: no ack, token not owned",
+    TokensTransferred => "O3: transfer sent",
     TakeoverStarted => "O5: takeover started",
     ReopeningStarted => "O6: own chain announced again",
     BranchChanged => "O7: branch of a forked chain dropped",

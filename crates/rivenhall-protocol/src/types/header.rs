@@ -34,6 +34,19 @@ pub struct HeaderFields {
     pub producer_expiry_unix_ms: u64,
     /// For each chain, the height that is delivered before this batch.
     pub dependencies: Position,
+    /// O3: whether the body is [`TokenChanges`](crate::TokenChanges). It is encoded only if set, so
+    /// earlier releases' headers keep their digests.
+    #[serde(
+        skip_serializing_if = "std::ops::Not::not",
+        deserialize_with = "deserialize_trailing_flag"
+    )]
+    pub is_control: bool,
+}
+
+fn deserialize_trailing_flag<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<bool, D::Error> {
+    Ok(bool::deserialize(deserializer).unwrap_or(false))
 }
 
 impl Hashable for HeaderFields {
@@ -77,12 +90,13 @@ impl HeaderFields {
             range,
             producer_expiry_unix_ms: get_producer_expiry(parent),
             dependencies,
+            is_control: false,
         }
     }
 
     /// S5: whether the body is an [`Opening`](crate::Opening).
     pub fn is_opening(&self) -> bool {
-        self.message_count == 0 && self.body_bytes > 0
+        self.message_count == 0 && self.body_bytes > 0 && !self.is_control
     }
 
     /// O4
@@ -122,6 +136,7 @@ impl HeaderFields {
         check(self.dependencies.chain_count() == committee.size(), "wrong dependency count")?;
         check(self.dependencies[self.sender] < self.height, "it depends on itself")?;
         check((1..u64::MAX / 2).contains(&self.first_sequence.0), "first_sequence out of range")?;
+        check(!self.is_control || self.message_count == 0, "a control batch has a message")?;
         check(self.message_count as usize <= limits.max_batch_messages, "too many messages")?;
         let max_body_bytes =
             if self.is_opening() { committee.max_opening_bytes() } else { limits.max_batch_bytes };

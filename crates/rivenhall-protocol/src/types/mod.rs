@@ -31,6 +31,7 @@ pub(crate) mod snapshot;
 pub(crate) mod subject;
 pub(crate) mod submission;
 pub(crate) mod summary;
+pub(crate) mod token;
 pub(crate) mod traffic;
 pub(crate) mod warning;
 pub(crate) mod well_formed;

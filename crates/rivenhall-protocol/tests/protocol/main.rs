@@ -2,7 +2,6 @@
 
 mod acking;
 mod certificates;
-mod clearance;
 mod committee_size;
 mod compact_acks;
 mod confirmation;
@@ -33,4 +32,5 @@ mod sending;
 mod sessions;
 mod takeovers;
 mod throttling;
+mod tokens;
 mod upgrade;

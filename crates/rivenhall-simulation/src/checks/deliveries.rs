@@ -87,6 +87,11 @@ pub(super) fn check_delivery(
         "B5: node {node} delivers {}, which only the honest nodes {ackers:?} have acked",
         describe_batch(&header)
     );
+    assert!(
+        delivery.conflict_count == 0 && delivery.duplicates.is_empty(),
+        "O2: {} reuses a number",
+        describe_batch(&header)
+    );
     batches::check_causal_past(history, (node, &log.delivered), &known.batch, "B5");
     match history.get_delivered(chain, height) {
         None => history.chains[chain.index()].push(header.digest()),

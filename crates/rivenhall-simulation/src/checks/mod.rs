@@ -199,8 +199,9 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
             assert!(config.is_faulty(signer), "B7, O7: evidence accuses the honest node {signer}");
             if !config.is_faulty(evidence.sender()) {
                 coverage.count("O7: honest node's chain forked by its sibling");
-                history.stopped_firms.insert(history.committee.firm_name(signer).into());
             }
+            // O7: a fork without a majority keeps that chain's tokens until it is sealed.
+            history.stopped_firms.insert(history.committee.firm_name(signer).into());
         }
         Record::Recovery(RecoveryRecord::Completion) => {
             coverage.count("S5: recovery completed");

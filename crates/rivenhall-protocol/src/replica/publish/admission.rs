@@ -1,4 +1,4 @@
-//! Decides which submitted messages enter this node's next batch (D1, D5, D6).
+//! Decides which submitted messages enter this node's next batch (D1, D5, O2).
 //!
 //! A [`Draft`] borrows the state from its first decision until it is sealed, so no delivery can
 //! come between a message's admission and the choice of the batch's dependencies.
@@ -13,6 +13,7 @@ use crate::types::ids::{Height, MessageId, Sequence};
 use crate::types::names::{ProducerName, Requirement};
 use crate::types::output::{Receipt, RefusalReason};
 use crate::types::submission::Submission;
+use crate::types::token::{Token, TokenChanges};
 
 /// What happens to the first messages of a submission.
 pub(crate) enum Decision {
@@ -120,8 +121,7 @@ impl<'a> Draft<'a> {
         self.get_reached_number(self.state.own_firm(), producer) + 1
     }
 
-    /// `is_cleared` says whether D6 allows the submission's first number.
-    pub(crate) fn decide(&mut self, submission: &mut Submission, is_cleared: bool) -> Decision {
+    pub(crate) fn decide(&mut self, submission: &mut Submission) -> Decision {
         let Submission { producer, first_number, after, .. } = &*submission;
         if self.count_delivered(submission) > 0 {
             return Decision::Compare;
@@ -157,7 +157,11 @@ impl<'a> Draft<'a> {
         if *first_number > next_number {
             return Decision::Wait(RefusalReason::SequenceGap);
         }
-        if !is_cleared {
+        // A producer that this draft has used is owned, even if this draft has created it.
+        let token = Token::from_message(producer.to_key(), *first_number);
+        if !self.numbers.contains_key(producer)
+            && !self.state.owns_token(self.state.node(), token, &self.fields.dependencies)
+        {
             return Decision::Wait(RefusalReason::NumberUnconfirmed);
         }
         match self.count_admissible(submission) {
@@ -176,6 +180,12 @@ impl<'a> Draft<'a> {
 
     pub(crate) fn seal(self, key: &SigningKey) -> VerifiedBatch {
         self.builder.seal(self.fields, self.state.committee(), key)
+    }
+
+    /// O3: the draft must be empty.
+    pub(crate) fn seal_control(self, changes: &TokenChanges, key: &SigningKey) -> VerifiedBatch {
+        let batch = changes.sign(self.fields, self.state.committee(), key);
+        batch.verify_content(self.state.committee()).expect("owned tokens form a control batch")
     }
 
     /// How many leading messages can enter the batch, and what stops the next one.

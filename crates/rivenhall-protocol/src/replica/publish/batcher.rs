@@ -8,26 +8,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::admission::Draft;
-use super::backpressure::{Backpressure, MIN_BACKLOG_AGE};
-use super::clearance::{CheckSender, Claim, Clearance};
-use super::handover::Handovers;
 use super::session::{OVERLOAD_TIMEOUT, Pause, Session};
+use super::transfers::Transfers;
 use super::wait_list::WaitList;
 use crate::crypto::SigningKey;
 use crate::replica::broadcast::pacer::Pacer;
-use crate::replica::broadcast::tally::Tally;
 use crate::replica::outbox::{CHAIN_UNSYNCED_BYTES, Outbox};
 use crate::state::DurableState;
 use crate::state::record::{Delivery, Record};
+use crate::types::batch::VerifiedBatch;
+use crate::types::counters::Counter;
 use crate::types::ids::{Height, NodeId};
-use crate::types::names::{ProducerKey, ProducerName};
+use crate::types::names::ProducerName;
 use crate::types::output::{
     ClientId, Outgoing, Output, Receipt, RefusalReason, SessionEvent, SessionId,
 };
 use crate::types::submission::Submission;
-use crate::wire::PeerMessage;
 use crate::wire::feed::{Lane, MIN_STRIPED_BYTES};
-use crate::wire::number_check::{CheckKind, NumberCheck};
 
 /// D4: how long an idle node lets its firm's fingerprints accumulate before it sends an empty
 /// batch. They are then released before their segment is deleted.
@@ -54,19 +51,9 @@ struct Turn {
     finish_time: u64,
 }
 
-/// D6: what a node responds to a request for one producer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Answer {
-    Denied,
-    /// It counts only together with the answers of all other siblings.
-    Yielded,
-    Granted,
-}
-
 /// One session's messages in one undelivered batch.
 #[derive(Clone, Debug)]
 struct Admission {
-    admitted_at: Duration,
     height: Height,
     session: SessionId,
     client: ClientId,
@@ -77,8 +64,6 @@ struct Admission {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Batcher {
     sessions: BTreeMap<SessionId, (ClientId, Session)>,
-    /// The sessions that have a clearance.
-    sessions_by_producer: BTreeSet<(ProducerKey, SessionId)>,
     /// S2: whether the log holds everything that this node has sent.
     pub(crate) is_log_complete: bool,
     /// One turn per runnable session.
@@ -86,14 +71,15 @@ pub(crate) struct Batcher {
     /// The highest finish time that has been served.
     virtual_time: u64,
     wait_list: WaitList,
-    has_siblings: bool,
-    check_sender: CheckSender,
-    backpressure: Backpressure,
-    handovers: Handovers,
+    transfers: Transfers,
+    /// O3: the sessions in `wait_list` that lack a token.
+    token_waiters: BTreeSet<SessionId>,
     /// O6: these take no further submission until the driver closes them.
     aborted_sessions: BTreeSet<SessionId>,
     was_writer: bool,
     had_outage: bool,
+    /// Whether a batch without a message is allowed.
+    may_send: bool,
     queued_bytes: usize,
     max_queued_bytes: usize,
     /// Lowest height first.
@@ -105,23 +91,12 @@ pub(crate) struct Batcher {
     is_striping: bool,
     drafted_at: Duration,
     next_draft_at: Duration,
-    /// D6: limits `next_draft_at`, because a batch interval can outlast a reservation.
-    draft_deadline: Option<Duration>,
-    /// Whether the draft at `drafted_at` became a batch.
-    has_sent_draft: bool,
     empty_batch_at: Option<Duration>,
 }
 
 impl Batcher {
-    pub(crate) fn new(
-        max_queued_bytes: usize,
-        is_striping: bool,
-        nonce: u128,
-        state: &DurableState,
-    ) -> Self {
-        let has_siblings = state.committee().get_firm_of(state.node()).len() > 1;
-        let check_sender = CheckSender::new(nonce, state);
-        Self { max_queued_bytes, is_striping, has_siblings, check_sender, ..Self::default() }
+    pub(crate) fn new(max_queued_bytes: usize, is_striping: bool) -> Self {
+        Self { max_queued_bytes, is_striping, ..Self::default() }
     }
 
     pub(crate) fn queued_bytes(&self) -> usize {
@@ -133,11 +108,7 @@ impl Batcher {
             return;
         }
         let has_capacity = self.queued_bytes < self.max_queued_bytes;
-        self.sessions.entry(id).or_insert_with(|| {
-            let clearance = Clearance::new(&submission).filter(|_| self.has_siblings);
-            self.sessions_by_producer.extend(clearance.as_ref().map(|it| (it.producer(), id)));
-            (submission.client, Session::new(clearance))
-        });
+        self.sessions.entry(id).or_insert_with(|| (submission.client, Session::default()));
         self.update_session(id, |session| session.push_submission(submission, has_capacity));
     }
 
@@ -160,168 +131,36 @@ impl Batcher {
             self.queued_bytes -= session.queued_bytes();
             self.run_queue.retain(|turn| turn.session != id);
             self.wait_list.remove(id);
-            self.handovers.remove(id);
-            if let Some(clearance) = session.clearance {
-                self.sessions_by_producer.remove(&(clearance.producer(), id));
-            }
+            self.token_waiters.remove(&id);
         }
     }
 
-    /// O5: the siblings that have not responded to a check for a producer that moves from them,
-    /// each with the time of the last such request.
-    pub(crate) fn awaited_siblings(&mut self) -> &mut BTreeMap<NodeId, Duration> {
-        &mut self.check_sender.awaited_siblings
-    }
-
-    pub(crate) fn handle_disconnected(&mut self, peer: NodeId) {
-        self.check_sender.reservations.handle_disconnected(peer);
-    }
-
-    pub(crate) fn handle_late_input(&mut self, now: Duration, peer: NodeId, state: &DurableState) {
-        self.check_sender.reservations.handle_late_input(now, peer, state);
-    }
-
-    pub(crate) fn handle_wall_clock(&mut self, now: Duration, unix_ms: u64) {
-        self.check_sender.reservations.handle_wall_clock(now, unix_ms);
-    }
-
-    /// D6
-    pub(crate) fn handle_check(
-        &mut self,
+    /// O5
+    pub(crate) fn list_awaited_owners(
+        &self,
         now: Duration,
-        peer: NodeId,
-        check: NumberCheck,
         state: &DurableState,
-        outbox: &mut Outbox,
-    ) {
-        let (round, numbers, has_yielded, is_granted) = match check {
-            NumberCheck::Request { round, kind, producers, incarnation } => {
-                self.check_sender.reservations.handle_incarnation(peer, incarnation);
-                let mut parts = BTreeMap::<_, Vec<_>>::new();
-                for (id, producer) in producers {
-                    let answer = self.answer_request(now, peer, producer, kind, state);
-                    let number = state.get_sibling_number(peer, producer);
-                    parts.entry(answer).or_default().push((id, number));
-                }
-                for (answer, numbers) in parts {
-                    let has_yielded = answer == Answer::Yielded;
-                    let response = match answer {
-                        Answer::Granted => NumberCheck::Response { round, numbers },
-                        _ => NumberCheck::Denied { round, numbers, has_yielded },
-                    };
-                    outbox.send_immediately(peer, PeerMessage::NumberCheck(response));
-                }
-                return;
-            }
-            NumberCheck::Response { round, numbers } => (round, numbers, true, true),
-            NumberCheck::Denied { round, numbers, has_yielded } => {
-                (round, numbers, has_yielded, false)
-            }
-        };
-        if let Some(round) = self.check_sender.accept_response(peer, round) {
-            let claims = (numbers.into_iter())
-                .map(|(id, number)| (id, Claim { round, number, has_yielded, is_granted }));
-            self.handle_claims(now, peer, claims, state);
-        }
+    ) -> BTreeSet<NodeId> {
+        self.transfers.list_awaited_owners(now, state)
     }
 
-    fn answer_request(
+    pub(crate) fn handle_peer_batch(
         &mut self,
         now: Duration,
-        peer: NodeId,
-        producer: ProducerKey,
-        kind: CheckKind,
-        state: &DurableState,
-    ) -> Answer {
-        self.check_sender.reservations.handle_request(now, peer, producer, kind, state);
-        let is_sibling = state.committee().get_firm_of(state.node()).contains(&peer);
-        if kind == CheckKind::Query {
-            Answer::Granted
-        } else if is_sibling && !self.try_yield(now, peer, producer, kind, state) {
-            Answer::Denied
-        } else if self.check_sender.reservations.try_grant(now, peer, producer, kind, state) {
-            Answer::Granted
-        } else if is_sibling {
-            Answer::Yielded
-        } else {
-            Answer::Denied
-        }
-    }
-
-    /// Gives up this node's reservations of `producer`, unless it goes before `sibling`: by its ID
-    /// at first, and by its turn once it has had to retry.
-    fn try_yield(
-        &mut self,
-        now: Duration,
-        sibling: NodeId,
-        producer: ProducerKey,
-        kind: CheckKind,
-        state: &DurableState,
-    ) -> bool {
-        let (node, committee) = (state.node(), state.committee());
-        let keys = (producer, SessionId(0))..=(producer, SessionId(u64::MAX));
-        let mut ids = BTreeSet::from_iter(self.sessions_by_producer.range(keys).map(|it| it.1));
-        let clearances = || ids.iter().flat_map(|id| &self.sessions[id].1.clearance);
-        let reservations = &mut self.check_sender.reservations;
-        let has_priority = if reservations.is_contender(now, node, producer, state) {
-            reservations.has_earlier_turn(now, node, sibling, committee)
-        } else {
-            node < sibling && clearances().any(Clearance::is_waiting)
-        };
-        if has_priority
-            || clearances().any(|it| it.is_about_to_send(now))
-            || !reservations.try_yield(now, sibling, producer, kind, committee)
-        {
-            return false;
-        }
-        ids.retain(|id| {
-            let (_, session) = self.sessions.get_mut(id).expect("an indexed session is open");
-            session.clearance.iter_mut().for_each(Clearance::cancel_reservation);
-            session.is_awaiting_clearance()
-        });
-        self.wake_sessions(ids);
-        true
-    }
-
-    fn handle_claims(
-        &mut self,
-        now: Duration,
-        peer: NodeId,
-        claims: impl Iterator<Item = (SessionId, Claim)>,
+        batch: &VerifiedBatch,
         state: &DurableState,
     ) {
-        let passed = claims.filter_map(|(id, claim)| {
-            let clearance = self.sessions.get_mut(&id)?.1.clearance.as_mut()?;
-            let reservations = &mut self.check_sender.reservations;
-            clearance.handle_claim(now, peer, claim, reservations, state).then_some(id)
-        });
-        let ids = BTreeSet::from_iter(passed);
-        let clearances = ids.iter().flat_map(|id| &self.sessions[id].1.clearance);
-        self.draft_deadline =
-            clearances.filter_map(|it| it.get_turn_deadline(now)).chain(self.draft_deadline).min();
-        // A draft that only started checks does not count against the batch interval.
-        if !ids.is_empty() && !self.has_sent_draft {
-            self.next_draft_at = self.drafted_at;
-        }
-        self.wake_sessions(ids);
-    }
-
-    fn renew_clearances(&mut self, now: Duration, state: &DurableState) {
-        let clearances = (self.sessions.iter_mut())
-            .filter_map(|(&id, (_, session))| Some((id, session.clearance.as_mut()?)));
-        if self.check_sender.renew_clearances(now, clearances, state) {
-            // A sibling's batch that a session waits for may be forked or superseded by now.
-            let waiting = self.sessions.iter().filter(|(_, (_, it))| it.is_awaiting_clearance());
-            self.wake_sessions(waiting.map(|(&id, _)| id).collect());
-        }
+        self.transfers.handle_batch(now, batch, state);
     }
 
     /// Wakes the sessions that wait for `delivery`, which `state` has not applied yet.
     pub(crate) fn handle_delivery(&mut self, delivery: &Delivery, state: &DurableState) {
         if let Some(batch) = state.get_chain(delivery.chain).get_pending(delivery.height) {
             let (header, runs) = (&batch.header, &batch.summary.runs);
-            if self.has_siblings && delivery.is_own_firm {
-                self.handovers.handle_delivery(runs);
+            if delivery.is_own_firm && (header.is_control || header.is_opening()) {
+                self.transfers.schedule_check();
+                let waiters = std::mem::take(&mut self.token_waiters);
+                self.wake_sessions(waiters);
             }
             self.wake_sessions(self.wait_list.list_satisfied(state.committee(), header, runs));
         }
@@ -347,26 +186,16 @@ impl Batcher {
     }
 
     pub(crate) fn get_timeout(&self) -> Option<Duration> {
-        let timeouts = [
-            self.get_draft_timeout(),
-            self.check_sender.get_timeout(),
-            self.handovers.get_timeout(),
-        ];
-        timeouts.into_iter().flatten().min()
-    }
-
-    fn get_draft_timeout(&self) -> Option<Duration> {
         let runnable_at = (!self.run_queue.is_empty()).then_some(Duration::ZERO);
-        let due_times = [runnable_at, self.empty_batch_at, self.wait_list.get_first_deadline()];
-        let next_draft_at = self.next_draft_at.min(self.draft_deadline.unwrap_or(Duration::MAX));
-        Some(due_times.into_iter().flatten().min()?.max(next_draft_at))
+        let control_at = self.transfers.get_timeout().filter(|_| self.may_send);
+        let due_times =
+            [runnable_at, self.empty_batch_at, self.wait_list.get_first_deadline(), control_at];
+        Some(due_times.into_iter().flatten().min()?.max(self.next_draft_at))
     }
 
-    /// O6: ends every reservation, and each session that has an undelivered batch. Another writer may
+    /// O6: ends each session that has an undelivered batch. Another writer may
     /// replace that, so the IDs in its receipts can come to name other messages.
     fn abort_sessions(&mut self, outbox: &mut Outbox) {
-        let clearances = self.sessions.values_mut().filter_map(|it| it.1.clearance.as_mut());
-        clearances.for_each(Clearance::cancel_reservation);
         self.in_flight_bytes.clear();
         for Admission { session: id, .. } in std::mem::take(&mut self.admissions) {
             if !self.sessions.contains_key(&id) {
@@ -379,18 +208,12 @@ impl Batcher {
         }
     }
 
-    pub(crate) fn issue_receipts(
-        &mut self,
-        now: Duration,
-        state: &DurableState,
-        outbox: &mut Outbox,
-    ) {
+    pub(crate) fn issue_receipts(&mut self, state: &DurableState, outbox: &mut Outbox) {
         // A writer's chain ends with the batch that it signed last, so a height implies a digest.
         let is_writer = state.is_writer();
         if std::mem::replace(&mut self.was_writer, is_writer) && !is_writer {
             self.abort_sessions(outbox);
         }
-        self.handovers.advance(now, state);
         let delivered_height = state.own_chain().delivered_height();
         while let Some(Admission { session: id, client, size_bytes, receipts, .. }) =
             self.admissions.pop_front_if(|admission| admission.height <= delivered_height)
@@ -401,33 +224,9 @@ impl Batcher {
             };
             if let Some((_, session)) = self.sessions.get_mut(&id) {
                 session.handle_certified(receipts.len());
-                let event = SessionEvent::Certified(receipts);
-                self.handovers.push_event(
-                    now,
-                    id,
-                    session.clearance.as_ref(),
-                    event,
-                    state,
-                    outbox,
-                );
+                outbox.push_output(Output::Session(id, SessionEvent::Certified(receipts)));
             }
         }
-    }
-
-    /// Ends a step: sends its checks (D6), and the events that need not wait any longer (D7).
-    pub(crate) fn flush_outputs(
-        &mut self,
-        now: Duration,
-        tally: &Tally,
-        state: &DurableState,
-        outbox: &mut Outbox,
-    ) {
-        self.check_sender.send_requests(now, state, outbox);
-        // A suspension also ends without a draft.
-        self.backpressure.advance(now, &self.in_flight_bytes);
-        let has_lease =
-            |id| self.sessions[&id].1.clearance.as_ref().is_some_and(|it| it.has_lease(now));
-        self.handovers.release_events(now, has_lease, tally, state, outbox);
     }
 
     /// Makes a batch due with the next ack, so that both share their writes.
@@ -457,14 +256,8 @@ impl Batcher {
         let wake_time = if outage.is_some() && !self.had_outage { Duration::MAX } else { now };
         self.had_outage = outage.is_some();
         self.wake_sessions(self.wait_list.list_expired(wake_time));
-        self.check_sender.reservations.advance(now, state.committee());
-        if self.check_sender.reservations.remove_fenced_nodes(state) {
-            let clearances = self.sessions.values_mut().filter_map(|it| it.1.clearance.as_mut());
-            self.check_sender.restart_checks(now, clearances);
-        }
-        self.renew_clearances(now, state);
         // D4, G4: empty batches release the fingerprints that cause these outages.
-        let may_send = matches!(
+        self.may_send = matches!(
             outage,
             None | Some(
                 RefusalReason::DiskFull { .. }
@@ -472,15 +265,33 @@ impl Batcher {
                     | RefusalReason::LimitReached(_)
             )
         );
-        let is_empty_batch_needed = may_send && state.is_holding_firm_state();
+        let is_empty_batch_needed = self.may_send && state.is_holding_firm_state();
         self.empty_batch_at =
             is_empty_batch_needed.then(|| self.empty_batch_at.unwrap_or(now + EMPTY_BATCH_DELAY));
-        if self.get_draft_timeout().is_none_or(|timeout| now < timeout) {
+        if self.get_timeout().is_none_or(|timeout| now < timeout) {
             return;
         }
-        (self.drafted_at, self.next_draft_at, self.has_sent_draft) =
-            (now, now + pacer.batch_interval(), false);
-        self.draft_deadline = None;
+        (self.drafted_at, self.next_draft_at) = (now, now + pacer.batch_interval());
+        self.send_messages(now, pacer, outage, key, state, outbox);
+        if self.may_send
+            && let draft = Draft::new(state, None, true)
+            && !draft.is_full()
+            && let Some(changes) = self.transfers.take_changes(now, state)
+        {
+            outbox.counters.check(changes.transfers.is_empty(), Counter::TokensTransferred);
+            send_batch(Arc::new(draft.seal_control(&changes, key)), state, outbox);
+        }
+    }
+
+    fn send_messages(
+        &mut self,
+        now: Duration,
+        pacer: &Pacer,
+        outage: Option<RefusalReason>,
+        key: &SigningKey,
+        state: &mut DurableState,
+        outbox: &mut Outbox,
+    ) {
         let split_bytes = self.choose_split_bytes(state);
         loop {
             let mut draft = Draft::new(state, outage.clone(), self.is_log_complete);
@@ -504,10 +315,8 @@ impl Batcher {
             // D5: a message of this node's own chain can be required before it is delivered.
             let (header, runs) = (batch.header(), &batch.summary.runs);
             self.wake_sessions(self.wait_list.list_satisfied(state.committee(), header, runs));
-            let lane = Lane::from_header(header);
-            let index = outbox.append_record(state, Record::Batch(batch));
-            outbox.push_own_message(lane, Outgoing::Batch(index));
-            (self.empty_batch_at, self.has_sent_draft) = (None, true);
+            send_batch(batch, state, outbox);
+            self.empty_batch_at = None;
             if !is_full {
                 return;
             }
@@ -550,16 +359,7 @@ impl Batcher {
             draft.state().own_chain().pending_bytes() + reserve_bytes > window_bytes;
         let mut turns = std::mem::take(&mut self.run_queue);
         turns.sort_by_key(|turn| (self.get_in_flight_bytes(turn.client), turn.finish_time));
-        self.backpressure.advance(now, &self.in_flight_bytes);
-        let is_suspended = |batcher: &Self, turn: &Turn| {
-            batcher.backpressure.is_suspended(turn.client)
-                && batcher.sessions[&turn.session].1.clearance.is_none()
-        };
-        turns.sort_by_key(|turn| is_suspended(self, turn));
         for turn in turns {
-            if is_suspended(self, &turn) {
-                draft.mark_full();
-            }
             if is_in_reserve && self.get_in_flight_bytes(turn.client) > reserve_bytes {
                 draft.mark_full();
             }
@@ -578,53 +378,23 @@ impl Batcher {
         let Turn { session: id, client, .. } = turn;
         let (_, session) = self.sessions.get_mut(&id).expect("a runnable session is open");
         let (old_bytes, mut receipts) = (session.queued_bytes(), Vec::new());
-        let (state, producer) =
-            (draft.state(), session.clearance.as_ref().map(Clearance::producer));
         match session.fill_draft(now, draft, &mut receipts) {
-            Some(Pause::Event(event)) => {
-                if let (SessionEvent::Compare(_), Some(clearance)) =
-                    (&event, &mut session.clearance)
-                    && self.is_log_complete
-                {
-                    self.check_sender.request_lease(now, id, clearance, draft.state());
-                }
-                if let (SessionEvent::Refused(refusal), Some(producer)) = (&event, producer)
-                    && refusal.reason == RefusalReason::NumberUnconfirmed
-                    && self
-                        .admissions
-                        .front()
-                        .is_some_and(|it| now >= it.admitted_at + MIN_BACKLOG_AGE)
-                {
-                    self.backpressure.handle_refusal(
-                        now,
-                        producer,
-                        &self.in_flight_bytes,
-                        &self.check_sender,
-                        state,
-                    );
-                }
-                let clearance = session.clearance.as_ref();
-                self.handovers.push_event(now, id, clearance, event, draft.state(), outbox);
-            }
+            Some(Pause::Event(event)) => outbox.push_output(Output::Session(id, event)),
             Some(Pause::Wait(wait)) => self.wait_list.insert(id, wait),
             None => {}
         }
-        // S2: a check counts this node, which may have forgotten acks and yields.
-        if let Some(clearance) = session.clearance.as_mut().filter(|_| self.is_log_complete) {
-            self.check_sender.request_clearance(now, id, clearance, draft.state());
+        if let Some(token) = session.missing_token.take() {
+            self.transfers.insert_need(now, token);
+            self.token_waiters.insert(id);
         }
         let size_bytes = old_bytes - session.queued_bytes();
         self.queued_bytes -= size_bytes;
         if !receipts.is_empty() {
-            if let Some(producer) = producer {
-                self.backpressure.handle_admission(producer);
-            }
             self.virtual_time = self.virtual_time.max(turn.finish_time);
             turn.finish_time = self.virtual_time + session.count_turn_bytes();
             *self.in_flight_bytes.entry(client).or_default() += size_bytes;
             let height = draft.height();
             self.admissions.push_back(Admission {
-                admitted_at: now,
                 height,
                 session: id,
                 client,
@@ -640,4 +410,10 @@ impl Batcher {
     fn get_in_flight_bytes(&self, client: ClientId) -> usize {
         self.in_flight_bytes.get(&client).copied().unwrap_or(0)
     }
+}
+
+fn send_batch(batch: Arc<VerifiedBatch>, state: &mut DurableState, outbox: &mut Outbox) {
+    let lane = Lane::from_header(batch.header());
+    let index = outbox.append_record(state, Record::Batch(batch));
+    outbox.push_own_message(lane, Outgoing::Batch(index));
 }

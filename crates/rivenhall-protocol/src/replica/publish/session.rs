@@ -4,24 +4,21 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::admission::{Decision, Draft};
-use super::clearance::Clearance;
 use super::wait_list::{Wait, Watermark};
 use crate::membership::limits::Limits;
 use crate::state::DurableState;
 use crate::types::names::{ProducerName, Requirement};
 use crate::types::output::{Comparison, Receipt, Refusal, RefusalReason, SessionEvent};
 use crate::types::submission::Submission;
+use crate::types::token::Token;
 
 /// How long a session may wait for space in the window. Several of the longest round trips, so
 /// that only a stalled chain refuses.
 pub(super) const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// D6: how long a session may wait for its clearance. It is below the clients' failover timeout, so
+/// O3: how long a session may wait for its token. It is below the clients' failover timeout, so
 /// that the outcome is a refusal and not unknown.
-const CLEARANCE_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// D6: after this wait for its check, a retry is compared without a confirmed next number.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+const TOKEN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A comparison takes a batch interval and a round trip through the driver. At 10 ms, this many
 /// allow 400,000 retries a second.
@@ -51,29 +48,17 @@ pub(crate) struct Session {
     queued_bytes: usize,
     /// The first message that the node had no space for. It is refused once the queue drains.
     overflow: Option<(ProducerName, u64)>,
-    /// When the first queued message began to wait for a dependency, its clearance, and space.
+    /// When the first queued message began to wait for a dependency, its token, and space.
     dependency_wait_start: Option<Duration>,
-    clearance_wait_start: Option<Duration>,
+    token_wait_start: Option<Duration>,
     capacity_wait_start: Option<Duration>,
     /// Admitted messages without a receipt.
     in_flight_count: usize,
-    /// `None` unless the producer is named and the node has siblings.
-    pub(super) clearance: Option<Clearance>,
+    /// O3: what the last turn has lacked.
+    pub(super) missing_token: Option<Token>,
 }
 
 impl Session {
-    pub(super) fn new(clearance: Option<Clearance>) -> Self {
-        Self { clearance, ..Self::default() }
-    }
-
-    pub(super) fn is_waiting(&self) -> bool {
-        self.mode == Mode::Waiting
-    }
-
-    pub(crate) fn is_awaiting_clearance(&self) -> bool {
-        self.is_waiting() && self.clearance_wait_start.is_some()
-    }
-
     pub(crate) fn queued_bytes(&self) -> usize {
         self.queued_bytes
     }
@@ -94,9 +79,6 @@ impl Session {
         }
         if has_capacity {
             self.queued_bytes += submission.size_bytes();
-            if let Some(clearance) = &mut self.clearance {
-                clearance.handle_queued(&submission);
-            }
             self.queue.push_back(submission);
         } else {
             self.mark_overflow(submission.producer, submission.first_number);
@@ -149,13 +131,9 @@ impl Session {
         }
         while let Some(submission) = self.queue.front_mut() {
             let size_bytes = submission.size_bytes();
-            let is_cleared =
-                self.clearance.as_mut().is_none_or(|it| it.is_cleared(now, draft.state()));
             // S2: an incomplete log proves a receipt, but neither a conflict nor a free number.
-            let is_confirmed = draft.is_log_complete()
-                && (is_cleared || self.clearance.as_ref().is_some_and(Clearance::is_confirmed));
-            self.clearance_wait_start.take_if(|_| is_cleared);
-            let reason = match draft.decide(submission, is_cleared) {
+            let is_confirmed = draft.is_log_complete();
+            let reason = match draft.decide(submission) {
                 Decision::Admit(admitted) => {
                     self.in_flight_count += admitted.len();
                     receipts.extend(admitted);
@@ -165,20 +143,8 @@ impl Session {
                 // Earlier messages get their receipts first.
                 Decision::Compare if self.in_flight_count > 0 => return None,
                 Decision::Compare => {
-                    let can_check = draft.is_log_complete()
-                        && !matches!(draft.outage(), Some(RefusalReason::NoQuorum { .. }));
-                    let deadline =
-                        *self.clearance_wait_start.get_or_insert(now) + CONFIRMATION_TIMEOUT;
-                    if is_confirmed || now >= deadline || !can_check {
-                        let comparison = self.start_comparison(draft, is_confirmed);
-                        return Some(Pause::Event(SessionEvent::Compare(comparison)));
-                    }
-                    self.mode = Mode::Waiting;
-                    return Some(Pause::Wait(Wait {
-                        watermark: get_own_watermark(submission, draft.state()),
-                        target: submission.first_number,
-                        deadline,
-                    }));
+                    let comparison = self.start_comparison(draft, is_confirmed);
+                    return Some(Pause::Event(SessionEvent::Compare(comparison)));
                 }
                 Decision::AwaitOriginal => {
                     let watermark = get_own_watermark(submission, draft.state());
@@ -192,8 +158,10 @@ impl Session {
                             (&mut self.capacity_wait_start, OVERLOAD_TIMEOUT)
                         }
                         RefusalReason::NumberUnconfirmed => {
-                            self.clearance.iter_mut().for_each(Clearance::mark_waiting);
-                            (&mut self.clearance_wait_start, CLEARANCE_TIMEOUT)
+                            let producer = submission.producer.to_key();
+                            self.missing_token =
+                                Some(Token::from_message(producer, submission.first_number));
+                            (&mut self.token_wait_start, TOKEN_TIMEOUT)
                         }
                         _ => (&mut self.dependency_wait_start, submission.dependency_timeout),
                     };
@@ -250,11 +218,8 @@ impl Session {
     /// Accounts for messages that left the first submission, which had `old_size_bytes`.
     fn finish_prefix(&mut self, old_size_bytes: usize) {
         self.queued_bytes -= old_size_bytes - self.queue[0].size_bytes();
-        if let Some(clearance) = &mut self.clearance {
-            clearance.handle_dequeued(self.queue[0].first_number, self.mode != Mode::Comparing);
-        }
         self.queue.pop_front_if(|submission| submission.message_count() == 0);
-        (self.dependency_wait_start, self.clearance_wait_start, self.capacity_wait_start) =
+        (self.dependency_wait_start, self.token_wait_start, self.capacity_wait_start) =
             (None, None, None);
     }
 
@@ -264,9 +229,8 @@ impl Session {
         reason: RefusalReason,
         draft: &Draft,
     ) -> Pause {
-        self.clearance.iter_mut().for_each(Clearance::handle_refused);
-        let (in_flight_count, clearance) = (self.in_flight_count, self.clearance.take());
-        *self = Self { mode: Mode::Refused, in_flight_count, ..Self::new(clearance) };
+        let Self { in_flight_count, missing_token, .. } = *self;
+        *self = Self { mode: Mode::Refused, in_flight_count, missing_token, ..Self::default() };
         let next_number = draft.get_next_number(&producer);
         Pause::Event(SessionEvent::Refused(Refusal { first_number, next_number, reason }))
     }
@@ -287,7 +251,7 @@ fn find_dependency(
         RefusalReason::SequenceGap => {
             (get_own_watermark(submission, state), submission.first_number - 1)
         }
-        // A sibling's message may have the number. The batcher wakes the session for a response.
+        // A sibling's message may have the number. The batcher wakes the session for a transfer.
         RefusalReason::NumberUnconfirmed => {
             (get_own_watermark(submission, state), submission.first_number)
         }

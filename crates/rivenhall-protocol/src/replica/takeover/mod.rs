@@ -69,7 +69,7 @@ impl Takeovers {
     /// Starts the attempts that are due. The node must be able to sign.
     pub(super) fn handle_tick(
         &mut self,
-        mut demand: Demand,
+        demand: Demand,
         key: &SigningKey,
         intake: &mut Intake,
         state: &mut DurableState,
@@ -82,7 +82,7 @@ impl Takeovers {
         for (&chain, trigger) in &mut self.triggers {
             if let Some(attempt) = self.attempts.get_mut(&chain) {
                 attempt.handle_tick(now, tally, intake, state, outbox);
-            } else if trigger.advance(chain, elapsed, &mut demand, state)
+            } else if trigger.advance(chain, elapsed, &demand, state)
                 && let Some(attempt) = Attempt::start(now, chain, self.nonce, key, state, outbox)
             {
                 self.attempts.insert(chain, attempt);

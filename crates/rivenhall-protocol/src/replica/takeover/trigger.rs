@@ -4,7 +4,7 @@
 //! current itself, and each attempt doubles the chain's timeouts. A node's own chain has no backoff:
 //! it cannot publish meanwhile, and its siblings' backoff lets it win.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crate::replica::broadcast::tally::Tally;
@@ -14,15 +14,16 @@ use crate::types::ids::{Incarnation, NodeId};
 
 /// An overdue opening then blocks a producer for 16 s, about half of the clients' default timeout.
 const MAX_BACKOFF_EXPONENT: u32 = 3;
+/// For an owner that acks, and transfers nothing.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(5);
 /// The backoff ends once the chain has given no cause for this long.
 const BACKOFF_RESET_DURATION: Duration = Duration::from_secs(60);
 
 /// What this node's publishers wait for, and what it knows of its own health.
 pub(crate) struct Demand<'a> {
     pub(crate) now: Duration,
-    /// D6: the siblings that have not responded to a check for a producer that moves from them, each
-    /// with the time of the last such request.
-    pub(crate) awaited_siblings: &'a mut BTreeMap<NodeId, Duration>,
+    /// O3: the siblings that own a token which a session needs.
+    pub(crate) awaited_owners: BTreeSet<NodeId>,
     /// D4: the siblings whose chains keep too many fingerprints or producers alive.
     pub(crate) holders: Vec<NodeId>,
     /// C1
@@ -39,7 +40,7 @@ enum Cause {
     Overdue(Incarnation),
     /// O7
     Fork,
-    /// Nothing of an awaited sibling has arrived since this time.
+    /// The chain owns a requested token, and nothing of its node has arrived since this time.
     Silence(Duration),
     /// The chain is still at this height, and holds the firm's state.
     Holding(u64),
@@ -61,6 +62,8 @@ impl Cause {
 pub(super) struct Trigger {
     /// With the time for which it has lasted.
     cause: Option<(Cause, Duration)>,
+    /// For how long the chain has kept a requested token, whatever else its node has done.
+    withheld_duration: Duration,
     backoff_exponent: u32,
     /// The last time at which there was a cause.
     caused_at: Duration,
@@ -76,9 +79,12 @@ impl Trigger {
         &mut self,
         chain: NodeId,
         elapsed: Duration,
-        demand: &mut Demand,
+        demand: &Demand,
         state: &DurableState,
     ) -> bool {
+        let is_withheld = demand.awaited_owners.contains(&chain) && can_judge(chain, demand, state);
+        self.withheld_duration =
+            if is_withheld { self.withheld_duration + elapsed } else { Duration::ZERO };
         let Some(cause) = find_cause(chain, demand, state) else {
             self.cause = None;
             return false;
@@ -101,7 +107,14 @@ impl Trigger {
         let timeout = cause.get_timeout() * backoff_factor * state.committee().period_factor();
         // What ends the wait may be queued. A liar can feign that, so it must not prevent a takeover.
         let input_delay = demand.peers.input_delay() * u32::from(chain != state.node());
-        let is_due = duration >= timeout + input_delay && can_judge(chain, demand, state);
+        let transfer_timeout =
+            TRANSFER_TIMEOUT * (backoff_factor * state.committee().period_factor());
+        let is_due = (duration >= timeout + input_delay
+            || self.withheld_duration >= transfer_timeout + input_delay)
+            && can_judge(chain, demand, state);
+        if is_due {
+            self.withheld_duration = Duration::ZERO;
+        }
         self.cause = (!is_due).then_some((cause, duration));
         if is_due && has_backoff {
             self.backoff_exponent = MAX_BACKOFF_EXPONENT.min(self.backoff_exponent + 1);
@@ -122,7 +135,7 @@ fn can_judge(chain: NodeId, demand: &Demand, state: &DurableState) -> bool {
     }
 }
 
-fn find_cause(node: NodeId, demand: &mut Demand, state: &DurableState) -> Option<Cause> {
+fn find_cause(node: NodeId, demand: &Demand, state: &DurableState) -> Option<Cause> {
     let (chain, incarnation) = (state.get_chain(node), state.get_highest_incarnation(node));
     let is_overdue = chain.delivered_tip().incarnation < incarnation;
     if node == state.node() {
@@ -134,24 +147,14 @@ fn find_cause(node: NodeId, demand: &mut Demand, state: &DurableState) -> Option
         };
         return (!state.is_writer() && !state.is_chain_ended(node)).then_some(cause);
     }
-    // A message that was in transit at the request proves nothing.
-    let received_at = demand.peers.get_last_received_time(node);
-    let is_answered = |requested_at: Duration| {
-        received_at > requested_at + demand.peers.get_bounded_round_trip(node)
-    };
-    if chain.is_handed_over()
-        || demand.awaited_siblings.get(&node).copied().is_some_and(is_answered)
-    {
-        demand.awaited_siblings.remove(&node);
-    }
-    if chain.is_closed() {
+    if chain.is_closed() && !demand.awaited_owners.contains(&node) {
         None
     } else if is_overdue {
         Some(Cause::Overdue(incarnation))
     } else if chain.evidence.is_some() {
         Some(Cause::Fork)
-    } else if demand.awaited_siblings.contains_key(&node) {
-        Some(Cause::Silence(received_at))
+    } else if demand.awaited_owners.contains(&node) {
+        Some(Cause::Silence(demand.peers.get_last_received_time(node)))
     } else {
         demand.holders.contains(&node).then(|| Cause::Holding(chain.delivered_height().0))
     }

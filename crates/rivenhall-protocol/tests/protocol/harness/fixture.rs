@@ -283,6 +283,13 @@ impl BatchDraft<'_> {
         self
     }
 
+    pub(crate) fn sign_transfer(self, token: Token, recipient: u16) -> Batch {
+        let changes =
+            TokenChanges { transfers: [(token, NodeId(recipient))].into(), ..Default::default() };
+        let key = create_key(self.fields.sender.0);
+        changes.sign(self.fields, self.committee, &key)
+    }
+
     pub(crate) fn sign(self) -> Batch {
         let key = create_key(self.fields.signer().0);
         self.builder.sign(self.fields, self.committee, &key)
