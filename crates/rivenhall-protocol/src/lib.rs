@@ -28,6 +28,7 @@ pub use replica::{
 };
 pub use state::copies::{Copies, CopySearch};
 pub use state::logged_ack::{AckStream, LoggedAck, load_ack_proofs};
+pub use state::owners::Owners;
 pub use state::record::{Delivery, DuplicateRun, HoldChange, Quorum, Record};
 pub use state::redelivery::Redelivery;
 pub use state::{ConfirmedCursor, DurableState, EarlyCursor, RecoveryRecord};
@@ -46,7 +47,7 @@ pub use types::damage::{BatchId, DamageStatus, Patch, Refetched};
 pub use types::equivocation_proof::{EquivocationProof, EvidenceError};
 pub use types::error::{InvalidInput, PeerFault};
 pub use types::expiry_clock::ExpiryClock;
-pub use types::header::{Evidence, Header, HeaderFields, SignedHeader, Tip};
+pub use types::header::{Evidence, Header, HeaderExtension, HeaderFields, SignedHeader, Tip};
 pub use types::ids::{Height, Incarnation, LogIndex, MessageId, NodeId, Sequence};
 pub use types::incarnation::{Announcement, IncarnationView, SignedAnnouncement};
 pub use types::maintenance::{
@@ -74,16 +75,15 @@ pub use types::snapshot::{Skip, Snapshot, SnapshotHeaders};
 pub use types::subject::{SubjectPattern, validate_subject};
 pub use types::submission::{Submission, SubmissionBuilder};
 pub use types::summary::ProducerRun;
-pub use types::token::{Token, TokenChanges};
+pub use types::token::{Token, TokenChanges, TokenTransfers};
 pub use types::traffic::{TrafficCounters, TrafficKind};
 pub use types::warning::{LimitKind, LimitUsage, Warning};
-pub use wire::codec::Encoded;
+pub use wire::codec::{Encoded, deserialize_trailer};
 pub use wire::compact_ack::{AckDecoder, AckEncoder};
 pub use wire::datagram::{Packet, split_block_frame};
 pub use wire::feed::{FeedSelection, Lane, LaneSet, RelayRequest};
-pub use wire::number_check::{CheckKind, CheckRound, NumberCheck};
 pub use wire::parity::{BlockDecoder, BlockLayout};
-pub use wire::probe::Probe;
+pub use wire::probe::{CheckRound, Probe};
 pub use wire::recovery_message::{AncestorQuery, RecoveryMessage, Statements};
 pub use wire::send_queue::SendQueue;
 pub use wire::snapshot_message::{

@@ -191,7 +191,6 @@ impl Engine {
                 self.replica.handle_disconnected(peer);
             }
             PeerEvent::RoundTrip(peer, duration) => self.replica.handle_round_trip(peer, duration),
-            PeerEvent::SlowFrame(_) => {}
             PeerEvent::Overhead { peer, size_bytes } => {
                 self.received_bytes[peer.index()].fetch_add(size_bytes, Ordering::Relaxed);
             }

@@ -47,7 +47,7 @@ const NO_QUORUM_RETRY_DELAY_MS: u32 = 500;
 
 /// A holder has to catch up or an operator has to act, so frequent retries are useless.
 const DISK_FULL_RETRY_DELAY_MS: u32 = 1000;
-/// An idle node of the firm releases digests after this long (D4).
+/// The count of producers falls only as unnamed ones expire (D4).
 const LIMIT_RETRY_DELAY_MS: u32 = 1000;
 
 /// A submitted request with messages whose receipts are not yet sent.

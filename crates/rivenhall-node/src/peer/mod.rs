@@ -59,16 +59,12 @@ pub(crate) struct PeerInputs {
     pub(crate) messages: mpsc::Receiver<ReceivedMessage>,
 }
 
-/// D6: half of the time by which a yield outlasts its reservation.
-pub(crate) const LATE_INPUT_DELAY: Duration = Duration::from_millis(250);
 
 /// A `Disconnected` separates any two `Connected` events of one peer.
 pub(crate) enum PeerEvent {
     Connected(NodeId, PeerSender),
     Disconnected(NodeId),
     RoundTrip(NodeId, Duration),
-    /// A frame has been arriving for another [`LATE_INPUT_DELAY`].
-    SlowFrame(NodeId),
     /// What the peer sent besides messages, such as parity and padding.
     Overhead {
         peer: NodeId,

@@ -21,7 +21,7 @@ use super::connection::Connection;
 use super::error::ConnectionError;
 use super::frame::{FrameHeader, read_body, read_header};
 use super::tls::PeerStream;
-use super::{LATE_INPUT_DELAY, PeerEvent, ReceivedMessage};
+use super::{PeerEvent, ReceivedMessage};
 
 /// A larger batch of signatures is hardly faster per signature.
 pub(super) const MAX_BUNDLE_LENGTH: usize = 64;
@@ -76,16 +76,7 @@ async fn read_frame(
     };
     let acquisition = byte_share.clone().acquire_many_owned(size_bytes);
     let byte_permit = wait_for_engine(connection, acquisition).await?;
-    let mut reported_at = Instant::now();
-    let record_progress = || {
-        record_input();
-        if reported_at.elapsed() >= LATE_INPUT_DELAY
-            && connection.transport.events.try_send(PeerEvent::SlowFrame(connection.peer)).is_ok()
-        {
-            reported_at = Instant::now();
-        }
-    };
-    let body = read_body(stream, size_bytes as usize, record_progress).await?;
+    let body = read_body(stream, size_bytes as usize, record_input).await?;
     let message = match header {
         FrameHeader::CompactAck { .. } => UnverifiedMessage::Ack(decoder.decode_ack(&body)?),
         _ => UnverifiedMessage::Frame(body),

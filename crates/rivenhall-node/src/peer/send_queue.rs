@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rivenhall_protocol::{NodeId, NumberCheck, Outgoing, PeerMessage, SendQueue};
+use rivenhall_protocol::{NodeId, Outgoing, PeerMessage, SendQueue};
 use tokio::sync::{Notify, mpsc};
 
 use super::frame::FrameHeader;
@@ -11,17 +11,10 @@ use super::frame::FrameHeader;
 /// R4. The requester repeats a check or probe whose message was dropped.
 const MAX_PRIORITY_COUNT: usize = 4096;
 
-/// Whether `message` is sent ahead of queued batches and acks. These state the numbers or heights
+/// Whether `message` is sent ahead of queued batches and acks. These state the heights
 /// for which their receiver must wait, so their order does not matter.
-///
-/// D6: a check's request keeps its order. A grant starts when the request arrives, and outlasts the
-/// transit of the holder's batches only if the request has waited in the same queue.
 fn has_priority(message: &PeerMessage) -> bool {
-    matches!(
-        message,
-        PeerMessage::Probe(_)
-            | PeerMessage::NumberCheck(NumberCheck::Response { .. } | NumberCheck::Denied { .. })
-    )
+    matches!(message, PeerMessage::Probe(_))
 }
 
 /// Everything that is sent ahead of fetch responses.
@@ -123,26 +116,9 @@ impl PeerSender {
 
 #[cfg(test)]
 mod tests {
-    use rivenhall_protocol::{CheckKind, CheckRound, LogIndex, Probe};
+    use rivenhall_protocol::{CheckRound, Probe};
 
     use super::*;
-
-    #[test]
-    fn d6_reservation_request_does_not_overtake_a_batch() {
-        for kind in [CheckKind::Reserve, CheckKind::Retry] {
-            let (queue, round) = (LiveQueue::default(), CheckRound::default());
-            let request = NumberCheck::Request {
-                round,
-                kind,
-                producers: vec![],
-                incarnation: Default::default(),
-            };
-            queue.push_message(NodeId(0), Outgoing::Batch(LogIndex(1)));
-            queue.push_message(NodeId(0), Outgoing::Message(PeerMessage::NumberCheck(request)));
-            let messages = Vec::from_iter(queue.take_frames().messages.into_messages());
-            assert!(matches!(messages[..], [Outgoing::Batch(_), Outgoing::Message(_)]));
-        }
-    }
 
     #[test]
     fn full_priority_queue_drops_new_messages() {

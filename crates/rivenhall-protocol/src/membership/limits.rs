@@ -13,7 +13,7 @@ pub struct Limits {
     pub max_payload_bytes: usize,
     pub max_batch_bytes: usize,
     pub max_batch_messages: usize,
-    /// D4: how many messages of a chain another chain of its firm may not yet depend on.
+    /// It has no effect. The digests of existing committees cover it.
     pub max_needed_digests: u64,
     /// D4: the named and unexpired producers of all chains. Each chain has an equal share.
     pub max_producers: usize,

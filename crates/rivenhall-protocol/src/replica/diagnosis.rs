@@ -49,7 +49,7 @@ pub struct MemberDiagnosis {
 pub struct ProducerProgress {
     pub delivered_number: u64,
     pub acked_number: u64,
-    /// D6: the number that a publish can have next.
+    /// O8: the number that a publish can have next.
     pub next_number: u64,
     /// B9: a client may learn `delivered_number` once these messages are confirmed.
     pub last_messages: Vec<MessageId>,
@@ -59,9 +59,8 @@ impl ProducerProgress {
     pub(super) fn new(node: NodeId, producer: &ProducerName, state: &DurableState) -> Self {
         let key = producer.to_key();
         let senders = state.committee().get_firm_of(node).iter();
-        let used_numbers = senders.clone().map(|&sender| state.get_used_number(sender, key));
         Self {
-            next_number: used_numbers.fold(0, u64::max) + 1,
+            next_number: state.get_used_number(node, key) + 1,
             delivered_number: state.get_delivered_number(node, key),
             acked_number: (senders.map(|&sender| state.get_reached_number(sender, node, key)))
                 .fold(0, u64::max),
@@ -89,7 +88,7 @@ pub(super) fn diagnose_members(
         lag_batch_count: 0,
         possible_sources: list_possible_sources(node, peers, tally, state),
         fault_counts: peers[node].fault_counts.clone(),
-        limits: state.list_limit_usage(node, 0).collect(),
+        limits: state.find_limit_usage(node, 0).into_iter().collect(),
     };
     let mut members = Vec::from_iter(committee.node_ids().map(diagnose_member));
     for chain in committee.node_ids() {

@@ -229,9 +229,6 @@ impl Replica {
                 if is_new {
                     self.peers.handle_new_ack(now, ack.signer());
                     self.recovery.handle_new_ack(ack.signer(), state);
-                    let capacity_bytes = outbox.space.get_capacity_bytes();
-                    let order = &mut outbox.space.unsent_batch_order;
-                    order.handle_peer_ack(capacity_bytes, &self.tally, state);
                     self.forwarder.forward_ack(now, peer, &ack, outbox);
                 }
                 self.router.handle_ack(peer, &ack, is_new, create_view!(self, now));
@@ -252,7 +249,6 @@ impl Replica {
                 }
                 self.recovery.handle_message(now, peer, message, &self.tally, state, outbox);
             }
-            PeerMessage::NumberCheck(_) => {}
             PeerMessage::Probe(_) | PeerMessage::DiskCapacity(_) => {}
             PeerMessage::LagReport { lag_ms } => {
                 self.pacer.throttle.handle_report(now, peer, Duration::from_millis(lag_ms.into()));
@@ -560,9 +556,11 @@ impl Replica {
             self.freshness.prober.send_responses(&self.state, &mut self.outbox);
         }
         self.freshness.advance(now, &self.tally, &self.state, &mut self.outbox);
-        if self.status_view().get_freshness().staleness.is_none() {
+        let freshness = self.status_view().get_freshness();
+        if freshness.staleness.is_none() {
             self.snapshots.handle_current();
         }
+        self.batcher.handle_freshness(freshness.verified_at);
         let acker = self.recovery.can_sign().then_some(self.acker.timeout);
         let timeouts = [
             self.timeout,
@@ -589,7 +587,7 @@ impl Replica {
             let freshness = self.status_view().get_freshness();
             let demand = Demand {
                 now,
-                holders: self.retention.list_holding_siblings(&self.peers, &self.state),
+                holder: Retention::find_holding_sibling(&self.peers, &self.state),
                 awaited_owners: self.batcher.list_awaited_owners(now, &self.state),
                 is_current: freshness.staleness.is_none() && now < freshness.expires_at,
                 peers: &self.peers,
@@ -618,7 +616,7 @@ impl Replica {
         confirmation::confirm_deliveries(own_report, announcers, tally, state, outbox);
     }
 
-    /// R5: handles the parts of downloaded ranges like live messages, so that B5 and D3 apply to them.
+    /// R5: handles the parts of downloaded ranges like live messages, so that B5 applies to them.
     /// Returns whether any was stored.
     fn store_ranges(&mut self, now: Duration) -> bool {
         let initial_index = self.state.last_index();
@@ -659,11 +657,13 @@ impl Replica {
     fn sign_batches_and_ack(&mut self, now: Duration) -> bool {
         let outage = self.status_view().find_outage();
         self.batcher.is_log_complete = self.phase() == Phase::Active;
+        self.batcher.may_transfer = self.recovery.can_sign() && self.state.is_own_chain_open();
         let Self { key, state, outbox, pacer, tally, .. } = self;
         if self.peers.topology.has_relays() && pacer.batch_interval() <= pacer.ack_interval() {
             self.batcher.align_with_ack(self.acker.extended_at, pacer);
         }
         self.batcher.advance(now, pacer, outage, key, state, outbox);
+        self.freshness.prober.is_requested |= self.batcher.take_probe_request();
         let last_index = state.last_index();
         // S2
         if self.recovery.can_sign() {

@@ -3,7 +3,6 @@
 use super::Replica;
 use super::diagnosis::{MemberDiagnosis, ProducerProgress, diagnose_members};
 use super::freshness::Freshness;
-use crate::types::chain_vector::Position;
 use crate::types::counters::Counters;
 use crate::types::ids::NodeId;
 use crate::types::maintenance::Holder;
@@ -48,7 +47,7 @@ impl<'a> StatusView<'a> {
             let objecting_peers = retention.shares.list_objecting_peers(peers).collect();
             Some(RefusalReason::ShareExceeded { holders: self.list_holders(), objecting_peers })
         } else {
-            retention.find_digest_limit(state).map(RefusalReason::LimitReached)
+            None
         }
     }
 
@@ -147,11 +146,9 @@ impl<'a> StatusView<'a> {
         let Replica { state, snapshots, retention, pacer, recovery, .. } = self.0;
         let chains = state.committee().node_ids();
         let limits =
-            chains.flat_map(|chain| state.list_limit_usage(chain, LimitUsage::WARNING_PERCENT));
-        let floor = retention.report.snapshot_floor.as_ref().unwrap_or(Position::ZERO);
-        let holders = state.list_digest_holders(floor).into_iter().map(Warning::DigestsHeld);
+            chains.filter_map(|chain| state.find_limit_usage(chain, LimitUsage::WARNING_PERCENT));
         let shards = retention.report.is_missing_shards.then_some(Warning::MissingShards);
-        (snapshots.list_warnings().chain(shards).chain(holders))
+        (snapshots.list_warnings().chain(shards))
             .chain(state.unreported_chains().iter().copied().map(Warning::UnreportedChain))
             .chain(recovery.list_warnings())
             .chain(limits.map(Warning::Limit))

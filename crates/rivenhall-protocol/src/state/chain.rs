@@ -31,6 +31,7 @@ pub(crate) struct PendingBatch {
     pub(crate) header: SignedHeader,
     pub(crate) index: LogIndex,
     pub(crate) summary: Arc<Summary>,
+    /// Empty unless the batch is from an earlier release.
     pub(super) fingerprints: Arc<[Digest]>,
     /// S5: the tips that an opening batch must cover.
     pub(super) reported_tips: BTreeSet<Tip>,
@@ -314,7 +315,11 @@ impl Chain {
             header: batch.signed_header().clone(),
             index,
             summary: Arc::clone(&batch.summary),
-            fingerprints: Arc::clone(&batch.fingerprints),
+            fingerprints: if batch.header().is_released() {
+                Arc::clone(&batch.fingerprints)
+            } else {
+                Arc::default()
+            },
             weight_offsets: self.stored_bytes()..self.stored_bytes() + batch.weight_bytes() as u64,
             met_dependency_count: 0,
             met_requirement_count: 0,
@@ -383,7 +388,7 @@ impl Chain {
     }
 
     /// G5: has the effect of delivering every batch up to the header of `skip`.
-    pub(super) fn apply_skip(&mut self, skip: &Skip, needs_empty_batch: bool) {
+    pub(super) fn apply_skip(&mut self, skip: &Skip) {
         let tip = skip.header.tip();
         let skipped_count = tip.height.count_above(self.delivered_height());
         if let Some(batch) = self.get_pending(tip.height).filter(|it| it.header.tip() == tip) {
@@ -404,9 +409,7 @@ impl Chain {
         self.certified.drain(..skipped_count.min(self.certified.len()));
         self.delivered = Some(skip.header.clone());
         self.producers.clone_from(&skip.producers);
-        // D4: a snapshot does not say where the last message is, so a sibling assumes the latest.
-        if skip.header.message_count > 0 || (needs_empty_batch && skip.header.last_sequence().0 > 0)
-        {
+        if skip.header.message_count > 0 {
             self.last_message_height = tip.height;
         }
     }

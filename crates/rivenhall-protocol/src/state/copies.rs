@@ -6,12 +6,31 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
 
+use crate::membership::committee::Committee;
 use crate::state::producers::Producers;
 use crate::state::record::DuplicateRun;
 use crate::types::chain_vector::Position;
+use crate::types::header::Header;
 use crate::types::ids::{Height, LogIndex, MessageId, NodeId, Sequence};
 use crate::types::outline::{History, Outline};
 use crate::types::summary::ProducerRun;
+
+/// The height of `chain` up to which no copy of its messages can follow the firm's delivered headers.
+pub(crate) fn compute_horizon<'a>(
+    committee: &Committee,
+    chain: NodeId,
+    get_header: impl Fn(NodeId) -> Option<&'a Header>,
+) -> Height {
+    let firm = committee.get_firm_of(chain);
+    let is_upgraded = firm.iter().filter_map(|&node| get_header(node)).any(|it| !it.is_released());
+    let get_height = |&node: &NodeId| match get_header(node) {
+        Some(header) if node == chain => header.height,
+        None if node == chain || !is_upgraded => Height(0),
+        Some(header) if !is_upgraded && !header.is_closing() => header.dependencies[chain],
+        _ => Height(u64::MAX),
+    };
+    firm.iter().map(get_height).min().unwrap_or_default()
+}
 
 /// A run of which `sibling`, another chain of the firm, has reached the numbers up to `last_number`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,8 +76,6 @@ pub struct Copies {
     pub(crate) duplicates: Vec<DuplicateRun>,
     /// The messages with an equal number and other content. Both are shown.
     pub(crate) conflict_count: u64,
-    /// The overlaps whose sibling reached the run's first number inside the searched range.
-    pub(crate) concurrent_overlap_count: usize,
 }
 
 impl CopySearch {
@@ -119,7 +136,6 @@ impl Copies {
         (outline, run): (&Outline, &ProducerRun),
         (earlier_outline, earlier): (&Outline, &ProducerRun),
     ) {
-        self.concurrent_overlap_count += usize::from(earlier.previous_number < run.first_number);
         let first_number = run.first_number.max(earlier.first_number);
         for number in first_number..=run.last_number().min(earlier.last_number()) {
             let sequence = run.get_sequence(number);

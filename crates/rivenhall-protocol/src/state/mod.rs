@@ -6,8 +6,10 @@ mod confirmation;
 pub(crate) mod copies;
 pub(crate) mod logged_ack;
 mod owner_table;
+pub(crate) mod owners;
 mod ownership;
 pub(crate) mod paged_map;
+mod producer_limits;
 pub(crate) mod producers;
 pub(crate) mod record;
 mod recovery;
@@ -25,7 +27,8 @@ pub(crate) use self::chain::compute_cost;
 pub(crate) use self::chain::{Chain, PendingBatch};
 pub use self::confirmation::{ConfirmedCursor, EarlyCursor};
 use self::copies::CopySearch;
-use self::ownership::Ownership;
+use self::owners::Owners;
+use self::ownership::PendingTransfers;
 use self::record::{Delivery, Record};
 pub use self::recovery::RecoveryRecord;
 use self::recovery::RecoveryState;
@@ -56,7 +59,8 @@ pub struct DurableState {
     release: Release,
     recovery: RecoveryState,
     writers: WriterState,
-    ownership: Ownership,
+    owners: Owners,
+    pending_transfers: PendingTransfers,
     confirmed: ConfirmedCursor,
     early: EarlyCursor,
     unsettled: UnsettledChains,
@@ -78,7 +82,8 @@ impl DurableState {
             chains,
             recovery: RecoveryState::default(),
             writers: WriterState::default(),
-            ownership: Ownership::new(&committee),
+            owners: Owners::new(&committee),
+            pending_transfers: PendingTransfers::default(),
             confirmed: ConfirmedCursor::default(),
             early: EarlyCursor::default(),
             unsettled: UnsettledChains::new(),
@@ -99,7 +104,8 @@ impl DurableState {
             release,
             recovery,
             writers,
-            ownership,
+            owners,
+            pending_transfers,
             confirmed,
             early,
             unsettled,
@@ -109,7 +115,7 @@ impl DurableState {
             (node, last_index, ack_counter, producer_expiry_unix_ms, chains, release, recovery),
             (confirmed, &release.resumed_consumers, early, unsettled),
             (&recovery.witnessed_forks, &recovery.max_legacy_heights, writers),
-            ownership,
+            (owners, pending_transfers),
         ))
     }
 
@@ -121,7 +127,8 @@ impl DurableState {
             fields;
         committee.check_member(node)?;
         let mut state = Self {
-            ownership: Ownership::new(&committee),
+            owners: Owners::new(&committee),
+            pending_transfers: PendingTransfers::default(),
             committee,
             node,
             last_index,
@@ -139,12 +146,12 @@ impl DurableState {
         let is_complete = state.chains.len() == state.committee.size();
         ensure(is_complete, postcard::Error::DeserializeBadEncoding)?;
         if unmarked.is_some() {
-            let Self { release, recovery, writers, confirmed, early, unsettled, ownership, .. } =
+            let Self { release, recovery, writers, confirmed, early, unsettled, owners, .. } =
                 &mut state;
             (
                 (*confirmed, release.resumed_consumers, *early, *unsettled),
                 (recovery.witnessed_forks, recovery.max_legacy_heights, *writers),
-                *ownership,
+                (*owners, state.pending_transfers),
             ) = codec::decode(trailer)?;
         } else {
             state.decode_released_trailer(trailer)?;
@@ -178,7 +185,7 @@ impl DurableState {
             Record::Batch(batch) => {
                 let sender = batch.header().sender;
                 self.chains[sender.index()].append(batch, index);
-                self.ownership.store_batch(batch);
+                self.pending_transfers.insert_batch(batch);
                 // Admission has checked all of B3 for the node's own batches.
                 if !self.is_recovering() && self.is_above_signed_tip(batch.header()) {
                     self.writers.signed_tip = batch.header().tip();
@@ -205,12 +212,9 @@ impl DurableState {
             Record::Delivery(delivery) => self.deliver_next(delivery),
             Record::Confirmation(_) | Record::Showing(_) => {}
             Record::Skip(skip) => {
-                let is_own_firm =
-                    self.committee.get_firm_of(self.node).contains(&skip.header.sender);
-                // D4: the opening that ends a recovery depends on the skipped batches anyway.
-                let needs_empty_batch = is_own_firm && !self.is_recovering();
-                self.chains[skip.header.sender.index()].apply_skip(skip, needs_empty_batch);
-                self.apply_horizons(skip.header.sender);
+                self.merge_owners(skip);
+                self.chains[skip.header.sender.index()].apply_skip(skip);
+                self.remove_expired_producers(skip.header.sender);
                 self.update_settlement(skip.header.sender);
                 self.release.handle_skip(&self.chains);
             }
@@ -237,13 +241,13 @@ impl DurableState {
         let chain = &mut self.chains[delivery.chain.index()];
         let batch = chain.deliver_next();
         chain.conflict_count += delivery.conflict_count;
-        chain.producers.insert_batch(&self.committee, delivery.height, &delivery.producers);
+        chain.producers.insert_batch(&delivery.producers);
         if delivery.message_count > 0 {
             chain.last_message_height = delivery.height;
         }
-        self.apply_horizons(delivery.chain);
-        self.update_settlement(delivery.chain);
         self.apply_ownership(&batch);
+        self.remove_expired_producers(delivery.chain);
+        self.update_settlement(delivery.chain);
         self.release.handle_delivery(&batch);
     }
 
@@ -262,7 +266,7 @@ impl DurableState {
         let parts =
             self.chains.iter().map(|chain| (chain.delivered.clone(), chain.producers.clone()));
         let (headers, producers) = parts.unzip();
-        Snapshot { headers: SnapshotHeaders(headers), producers }
+        Snapshot { headers: SnapshotHeaders(headers), producers, owners: self.owners.clone() }
     }
 
     #[inline]

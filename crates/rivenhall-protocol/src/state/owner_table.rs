@@ -1,71 +1,84 @@
 //! O9: which chain of one firm owns each token, and which batch has assigned it.
 //!
-//! A handover moves all tokens of a chain, and a liar can sign two a second. So tokens with one owner
-//! and one source form a group, and a handover reassigns a group. Merging moves the smaller one.
+//! A handover moves all tokens of a chain, and a liar can sign two a second. So the tokens with one
+//! assignment form a set of a union-find structure, and a handover changes only roots.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use serde::ser::SerializeSeq;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::paged_map::PagedMap;
 use crate::types::chain_vector::Position;
 use crate::types::ids::{Height, NodeId};
 use crate::types::names::ProducerKey;
 use crate::types::token::Token;
 
+/// The table is rebuilt once it has this many more sets than twice its tokens.
+const MAX_SPARE_SET_COUNT: usize = 64;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Assignment {
     pub(crate) owner: NodeId,
-    /// The transfer or handover, until a delivered batch of `owner` depends on it.
+    /// The chain and height of the transfer or handover. `None` for a token's first owner.
     source: Option<(NodeId, Height)>,
 }
 
 impl Assignment {
-    /// O2: whether `chain` is the owner in the causal past of a batch with `dependencies`.
-    pub(crate) fn permits(self, chain: NodeId, dependencies: &Position) -> bool {
-        self.owner == chain && self.source.is_none_or(|(it, height)| height <= dependencies[it])
+    pub(crate) fn new_initial(owner: NodeId) -> Self {
+        Self { owner, source: None }
+    }
+
+    /// Whether `position` includes the batch that has made this assignment.
+    pub(crate) fn is_within(self, position: &Position) -> bool {
+        self.source.is_none_or(|(chain, height)| height <= position[chain])
     }
 }
 
-type GroupId = u64;
+type SetId = u32;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
+enum Link {
+    Root { assignment: Assignment, rank: u8 },
+    Parent(SetId),
+}
+
+/// Its encoding and its equality depend only on each token's assignment.
+#[derive(Clone, Debug, Default)]
 pub(crate) struct OwnerTable {
-    group_ids: BTreeMap<Token, GroupId>,
-    groups: BTreeMap<GroupId, (Assignment, BTreeSet<Token>)>,
-    by_assignment: BTreeMap<Assignment, GroupId>,
-    next_group_id: GroupId,
+    set_ids: PagedMap<Token, SetId>,
+    /// Indexed by set.
+    links: Vec<Link>,
+    roots: BTreeMap<Assignment, SetId>,
 }
 
 impl OwnerTable {
-    pub(crate) fn new(first_chain: NodeId) -> Self {
-        let mut table = Self::default();
-        table.assign_token(Token::Namespace, Assignment { owner: first_chain, source: None });
-        table
+    /// O1: each node of `firm` owns its own namespace, and `first_owner` everything else.
+    pub(crate) fn new(firm: &[NodeId], first_owner: NodeId) -> Self {
+        let shared = [Token::ReleasedProducers, Token::FirmNamespace].map(|it| (it, first_owner));
+        let namespaces = firm.iter().map(|&node| (Token::NodeNamespace(node), node));
+        namespaces.chain(shared).map(|(it, owner)| (it, Assignment::new_initial(owner))).collect()
     }
 
     pub(crate) fn get_assignment(&self, token: Token) -> Option<Assignment> {
-        Some(self.groups[self.group_ids.get(&token)?].0)
+        Some(self.resolve_set(self.set_ids.get(token)?))
     }
 
-    /// `chain` has delivered a batch with `dependencies`. This precedes that batch's other effects.
-    pub(crate) fn settle_sources(
-        &mut self,
-        chain: NodeId,
-        dependencies: &Position,
-        firm: &[NodeId],
-    ) {
-        for &sibling in firm {
-            let create_key = |height| Assignment { owner: chain, source: Some((sibling, height)) };
-            let range = create_key(Height(0))..=create_key(dependencies[sibling]);
-            while let Some((&assignment, _)) = self.by_assignment.range(range.clone()).next() {
-                self.reassign_group(assignment, Assignment { owner: chain, source: None });
-            }
-        }
+    fn iter(&self) -> impl Iterator<Item = (Token, Assignment)> {
+        self.set_ids.iter().map(|&(token, id)| (token, self.resolve_set(id)))
     }
 
-    /// O1
-    pub(crate) fn create_producer(&mut self, producer: ProducerKey, chain: NodeId) {
-        self.assign_token(Token::Producer(producer), Assignment { owner: chain, source: None });
+    pub(crate) fn is_well_formed(&self, firm: &[NodeId]) -> bool {
+        self.roots.keys().all(|assignment| firm.contains(&assignment.owner))
+    }
+
+    pub(crate) fn assign_token(&mut self, token: Token, assignment: Assignment) {
+        let id = *self.roots.entry(assignment).or_insert_with(|| {
+            self.links.push(Link::Root { assignment, rank: 0 });
+            self.links.len() as SetId - 1
+        });
+        *self.set_ids.get_or_insert_default(token) = id;
+        self.drop_unused_sets();
     }
 
     /// O3
@@ -78,54 +91,133 @@ impl OwnerTable {
         self.assign_token(token, Assignment { owner: recipient, source: Some(source) });
     }
 
-    /// O5: a token whose source is concurrent with the handover stays with its chain.
-    pub(crate) fn hand_over(&mut self, source: (NodeId, Height), signer: NodeId) {
-        let settled = Assignment { owner: source.0, source: None };
-        self.reassign_group(settled, Assignment { owner: signer, source: Some(source) });
+    /// O5: gives `signer` the tokens that the chain of `source` owns within `dependencies`. A token
+    /// whose transfer is concurrent with the handover stays with that chain.
+    pub(crate) fn hand_over(
+        &mut self,
+        source: (NodeId, Height),
+        dependencies: &Position,
+        signer: NodeId,
+        firm: &[NodeId],
+    ) {
+        let create_key = |source_batch| Assignment { owner: source.0, source: source_batch };
+        let ranges = firm.iter().map(|&chain| {
+            create_key(Some((chain, Height(0))))..=create_key(Some((chain, dependencies[chain])))
+        });
+        let (assignment, mut root) = (Assignment { owner: signer, source: Some(source) }, None);
+        for range in ranges.chain([create_key(None)..=create_key(None)]) {
+            for (_, id) in Vec::from_iter(self.roots.extract_if(range, |_, _| true)) {
+                root = Some(self.unite_sets(root.unwrap_or(id), id, assignment));
+            }
+        }
+        self.roots.extend(root.map(|id| (assignment, id)));
+    }
+
+    /// Adds the effects of the batches that `other` reflects. This table reflects `position`.
+    ///
+    /// A token's assignments are causally ordered, so one that `position` lacks is the later one.
+    pub(crate) fn merge(&mut self, position: &Position, other: &Self) {
+        for (token, assignment) in other.iter() {
+            if !assignment.is_within(position) || self.set_ids.get(token).is_none() {
+                self.assign_token(token, assignment);
+            }
+        }
     }
 
     pub(crate) fn remove_expired(&mut self, expiry_unix_ms: u64) {
-        let create_key = |unix_ms| Token::Producer(ProducerKey::new_lowest(unix_ms));
-        while let Some((&token, _)) =
-            self.group_ids.range(create_key(0)..create_key(expiry_unix_ms)).next()
-        {
-            self.remove_token(token);
-        }
+        self.set_ids.remove_keys_before(Token::Producer(ProducerKey::new_lowest(expiry_unix_ms)));
+        self.drop_unused_sets();
     }
 
-    fn assign_token(&mut self, token: Token, assignment: Assignment) {
-        self.remove_token(token);
-        let id = *self.by_assignment.entry(assignment).or_insert_with(|| {
-            self.next_group_id += 1;
-            self.next_group_id
-        });
-        self.groups.entry(id).or_insert((assignment, BTreeSet::new())).1.insert(token);
-        self.group_ids.insert(token, id);
-    }
-
-    fn remove_token(&mut self, token: Token) {
-        let Some(id) = self.group_ids.remove(&token) else { return };
-        let (assignment, tokens) = self.groups.get_mut(&id).expect("a token's group exists");
-        tokens.remove(&token);
-        if tokens.is_empty() {
-            self.by_assignment.remove(assignment);
-            self.groups.remove(&id);
-        }
-    }
-
-    fn reassign_group(&mut self, old: Assignment, new: Assignment) {
-        let Some(mut kept_id) = self.by_assignment.remove(&old) else { return };
-        let mut moved = BTreeSet::new();
-        if let Some(mut moved_id) = self.by_assignment.get(&new).copied() {
-            if self.groups[&kept_id].1.len() < self.groups[&moved_id].1.len() {
-                std::mem::swap(&mut kept_id, &mut moved_id);
+    fn resolve_set(&self, mut id: SetId) -> Assignment {
+        loop {
+            match self.links[id as usize] {
+                Link::Root { assignment, .. } => return assignment,
+                Link::Parent(parent) => id = parent,
             }
-            (_, moved) = self.groups.remove(&moved_id).expect("an indexed group exists");
         }
-        self.by_assignment.insert(new, kept_id);
-        self.group_ids.extend(moved.iter().map(|&token| (token, kept_id)));
-        let (assignment, tokens) = self.groups.get_mut(&kept_id).expect("an indexed group exists");
-        *assignment = new;
-        tokens.extend(moved);
+    }
+
+    /// Both sets are roots, and may be the same. Returns the root of their union.
+    fn unite_sets(&mut self, first: SetId, second: SetId, assignment: Assignment) -> SetId {
+        let mut sets = [first, second].map(|id| match self.links[id as usize] {
+            Link::Root { rank, .. } => (rank, id),
+            Link::Parent(_) => unreachable!("set {id} is a root"),
+        });
+        sets.sort_unstable();
+        let [(child_rank, child), (rank, root)] = sets;
+        self.links[child as usize] = Link::Parent(root);
+        let rank = rank + u8::from(child != root && child_rank == rank);
+        self.links[root as usize] = Link::Root { assignment, rank };
+        root
+    }
+
+    fn drop_unused_sets(&mut self) {
+        if self.links.len() > 2 * self.set_ids.len() + MAX_SPARE_SET_COUNT {
+            *self = self.iter().collect();
+        }
+    }
+}
+
+impl FromIterator<(Token, Assignment)> for OwnerTable {
+    fn from_iter<I: IntoIterator<Item = (Token, Assignment)>>(entries: I) -> Self {
+        let mut table = Self::default();
+        entries.into_iter().for_each(|(token, assignment)| table.assign_token(token, assignment));
+        table
+    }
+}
+
+impl PartialEq for OwnerTable {
+    fn eq(&self, other: &Self) -> bool {
+        self.iter().eq(other.iter())
+    }
+}
+
+impl Eq for OwnerTable {}
+
+impl Serialize for OwnerTable {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut entries = serializer.serialize_seq(Some(self.set_ids.len()))?;
+        self.iter().try_for_each(|entry| entries.serialize_element(&entry))?;
+        entries.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for OwnerTable {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Vec::<(Token, Assignment)>::deserialize(deserializer)?.into_iter().collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+    use crate::wire::codec;
+
+    #[test]
+    fn o9_table_matches_a_map_that_a_handover_scans() {
+        let (mut random, firm) = (StdRng::seed_from_u64(1), [0, 1, 2].map(NodeId));
+        let mut table = OwnerTable::new(&firm, firm[0]);
+        let mut expected = BTreeMap::from_iter(table.iter());
+        for step in 1..3000 {
+            let [chain, recipient] = firm.sample_array(&mut random).unwrap();
+            let assignment = Assignment { owner: recipient, source: Some((chain, Height(step))) };
+            if random.random_bool(0.2) {
+                let dependencies: Position =
+                    firm.iter().map(|_| Height(random.random_range(step / 2..step))).collect();
+                table.hand_over((chain, Height(step)), &dependencies, recipient, &firm);
+                let owned = expected.values_mut().filter(|it| it.owner == chain);
+                owned.filter(|it| it.is_within(&dependencies)).for_each(|it| *it = assignment);
+            } else {
+                let token = Token::Producer(ProducerKey::new_lowest(random.random_range(0..50)));
+                table.assign_token(token, assignment);
+                expected.insert(token, assignment);
+            }
+            assert_eq!(BTreeMap::from_iter(table.iter()), expected);
+            assert!(table.links.len() <= 2 * expected.len() + MAX_SPARE_SET_COUNT);
+        }
+        assert_eq!(codec::decode::<OwnerTable>(&codec::encode(&table)).unwrap(), table);
     }
 }

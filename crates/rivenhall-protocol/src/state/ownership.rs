@@ -1,99 +1,138 @@
-//! O1, O2: a batch against the owners of its tokens. A firm with one node needs none.
+//! O1, O2: a batch against the owners of its tokens and the numbers of its producers.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use super::DurableState;
 use super::chain::PendingBatch;
-use super::owner_table::OwnerTable;
-use crate::membership::committee::Committee;
+use super::owner_table::Assignment;
+use super::owners::{Owners, list_created_producers};
 use crate::types::batch::VerifiedBatch;
 use crate::types::chain_vector::Position;
 use crate::types::ids::{Height, NodeId};
-use crate::types::token::{Token, TokenChanges};
+use crate::types::names::ProducerKey;
+use crate::types::snapshot::Skip;
+use crate::types::summary::ProducerRun;
+use crate::types::token::{Token, TokenTransfers};
 
+/// The transfers of the stored, undelivered batches. One above its chain's stored height is stale.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Ownership {
-    /// By the first node of each firm with siblings.
-    tables: BTreeMap<NodeId, OwnerTable>,
-    /// The stored, undelivered control batches. An entry above a chain's stored height is stale.
-    pending_changes: BTreeMap<(NodeId, Height), Arc<TokenChanges>>,
+pub(super) struct PendingTransfers {
+    by_batch: BTreeMap<(NodeId, Height), TokenTransfers>,
+    by_token: BTreeSet<(NodeId, Token, Height)>,
 }
 
-impl Ownership {
-    pub(super) fn new(committee: &Committee) -> Self {
-        let is_first =
-            |&node: &NodeId| matches!(committee.get_firm_of(node), [it, _, ..] if *it == node);
-        let tables = committee.node_ids().filter(is_first).map(|it| (it, OwnerTable::new(it)));
-        Self { tables: tables.collect(), pending_changes: BTreeMap::new() }
+impl PendingTransfers {
+    pub(super) fn insert_batch(&mut self, batch: &VerifiedBatch) {
+        let (chain, height) = (batch.header().sender, batch.header().height);
+        self.remove_batch(chain, height);
+        if let Some(transfers) = batch.token_transfers() {
+            self.by_token.extend(transfers.keys().map(|&token| (chain, token, height)));
+            self.by_batch.insert((chain, height), transfers.clone());
+        }
     }
 
-    pub(super) fn store_batch(&mut self, batch: &VerifiedBatch) {
-        let key = (batch.header().sender, batch.header().height);
-        match &batch.token_changes {
-            Some(changes) => self.pending_changes.insert(key, Arc::clone(changes)),
-            None => self.pending_changes.remove(&key),
-        };
+    fn remove_batch(&mut self, chain: NodeId, height: Height) -> TokenTransfers {
+        let transfers = self.by_batch.remove(&(chain, height)).unwrap_or_default();
+        transfers.keys().for_each(|&token| _ = self.by_token.remove(&(chain, token, height)));
+        transfers
+    }
+
+    /// Whether a batch of `chain` up to `max_height` transfers `token`.
+    fn contains(&self, chain: NodeId, token: Token, max_height: Height) -> bool {
+        let range = (chain, token, Height(0))..=(chain, token, max_height);
+        self.by_token.range(range).next().is_some()
     }
 }
 
 impl DurableState {
-    fn get_owner_table(&self, chain: NodeId) -> Option<&OwnerTable> {
-        self.ownership.tables.get(&self.committee.get_firm_of(chain)[0])
+    pub fn owners(&self) -> &Owners {
+        &self.owners
     }
 
-    /// The chain of this node's firm that owns `token` at the delivered position.
-    pub(crate) fn find_owner(&self, token: Token) -> Option<NodeId> {
-        Some(self.get_owner_table(self.node)?.get_assignment(token)?.owner)
+    /// The delivered assignment of `token` in the firm of `node`, which has siblings.
+    fn find_assignment(&self, node: NodeId, token: Token) -> Option<Assignment> {
+        let table = self.owners.get_table(self.committee.get_firm_of(node))?;
+        table.get_assignment(token).or_else(|| {
+            let is_released =
+                matches!(token, Token::Producer(key) if self.get_delivered_number(node, key) > 0);
+            table.get_assignment(Token::ReleasedProducers).filter(|_| is_released)
+        })
+    }
+
+    /// The chain of this node's firm that owns `token` at the delivered position. `None` without
+    /// siblings, or if the token does not exist there.
+    pub fn find_owner(&self, token: Token) -> Option<NodeId> {
+        Some(self.find_assignment(self.node, token)?.owner)
     }
 
     /// O2: whether a child of the acked tip of `chain` with `dependencies` may use `token`. They must be
     /// delivered. A token leaves a chain only within it, so no concurrent delivery changes the result.
     pub(crate) fn owns_token(&self, chain: NodeId, token: Token, dependencies: &Position) -> bool {
-        let Some(table) = self.get_owner_table(chain) else { return true };
-        let ancestors = (chain, Height(0))..=(chain, self.get_chain(chain).acked_tip().height);
-        let mut changes = self.ownership.pending_changes.range(ancestors);
-        !changes.any(|(_, it)| it.transfers.contains_key(&token))
-            && match (table.get_assignment(token), token) {
-                (Some(assignment), _) => assignment.permits(chain, dependencies),
+        if self.committee.get_firm_of(chain).len() == 1 {
+            return true;
+        }
+        let acked_height = self.get_chain(chain).acked_tip().height;
+        !self.pending_transfers.contains(chain, token, acked_height)
+            && match (self.find_assignment(chain, token), token) {
+                (Some(it), _) => it.owner == chain && it.is_within(dependencies),
+                // An undelivered ancestor may have created the producer.
                 (None, Token::Producer(key)) => self.get_chain(chain).get_acked_number(key) > 0,
-                (None, Token::Namespace) => false,
+                (None, _) => false,
             }
     }
 
-    /// O2: whether the chain owns every token of the batch, which is the child of its acked tip.
-    pub(super) fn check_tokens(&self, sender: NodeId, height: Height) -> bool {
-        let Some(table) = self.get_owner_table(sender) else { return true };
+    /// O8: the producer's highest number in the firm of `node` that this node has delivered or acked.
+    /// A forked chain's batch counts only once delivered, which it may never be.
+    pub(crate) fn get_used_number(&self, node: NodeId, producer: ProducerKey) -> u64 {
+        let get_number = |&sender: &NodeId| match self.get_chain(sender) {
+            chain if chain.evidence.is_some() => chain.get_delivered_number(producer),
+            chain => chain.get_acked_number(producer),
+        };
+        self.committee.get_firm_of(node).iter().map(get_number).fold(0, u64::max)
+    }
+
+    /// O2: whether the chain owns every token of the batch, and uses no number again. The batch is the
+    /// child of the acked tip, and its dependencies are delivered, so the result is final.
+    pub(super) fn check_ownership(&mut self, sender: NodeId, height: Height) -> bool {
         let batch = self.get_pending(sender, height);
         let is_owned = |token| self.owns_token(sender, token, &batch.header.dependencies);
-        let mut first_runs = batch.summary.runs.iter().filter(|run| run.previous_number == 0);
-        let changes = self.ownership.pending_changes.get(&(sender, height));
-        first_runs.all(|run| {
+        let is_allowed = |run: &ProducerRun| {
             is_owned(Token::from_message(run.producer, run.first_number))
-                && (run.first_number > 1
-                    || table.get_assignment(Token::Producer(run.producer)).is_none())
-        }) && changes.is_none_or(|it| it.transfers.keys().copied().all(is_owned))
+                && run.first_number > self.get_reached_number(sender, sender, run.producer)
+        };
+        let result = batch.findings.has_tokens.unwrap_or_else(|| {
+            let transfers = self.pending_transfers.by_batch.get(&(sender, height));
+            batch.summary.runs.iter().filter(|run| run.previous_number == 0).all(is_allowed)
+                && transfers.is_none_or(|it| it.keys().copied().all(is_owned))
+        });
+        self.get_pending_mut(sender, height).findings.has_tokens = Some(result);
+        result
     }
 
     /// O9: `batch` has just been delivered.
     pub(super) fn apply_ownership(&mut self, batch: &PendingBatch) {
-        let (header, chain) = (&batch.header, batch.header.sender);
-        let (firm, expiry_unix_ms) =
-            (self.committee.get_firm_of(chain), self.get_horizon(chain).expiry_unix_ms);
-        let changes = self.ownership.pending_changes.remove(&(chain, header.height));
-        let Some(table) = self.ownership.tables.get_mut(&firm[0]) else { return };
-        table.settle_sources(chain, &header.dependencies, firm);
-        for run in batch.summary.runs.iter().filter(|run| run.first_number == 1) {
-            table.create_producer(run.producer, chain);
+        let (chain, height) = (batch.header.sender, batch.header.height);
+        let firm = self.committee.get_firm_of(chain);
+        if batch.header.message_count > 0 {
+            let producers = list_created_producers(&batch.summary.runs);
+            self.owners.create_producers(firm, (chain, height), producers);
+        } else {
+            let transfers = self.pending_transfers.remove_batch(chain, height);
+            self.owners.move_tokens(firm, &batch.header, &transfers);
         }
-        for (&token, &recipient) in changes.iter().flat_map(|it| &it.transfers) {
-            table.transfer_token(token, (chain, header.height), recipient);
+    }
+
+    /// G5, O9: `skip` is about to be applied.
+    pub(super) fn merge_owners(&mut self, skip: &Skip) {
+        if let Some(owners) = &skip.owners {
+            self.owners.merge(self.release.delivered_heights(), owners);
         }
-        if header.is_handover() {
-            table.hand_over((chain, header.height), header.signer());
+        let (chain, pending) = (skip.header.sender, &mut self.pending_transfers);
+        let skipped = (chain, Height(0))..=(chain, skip.header.height);
+        while let Some((&(_, height), _)) = pending.by_batch.range(skipped.clone()).next() {
+            pending.remove_batch(chain, height);
         }
-        table.remove_expired(expiry_unix_ms);
     }
 }

@@ -28,7 +28,7 @@ impl<K, V> PagedMap<K, V> {
         self.entry_count
     }
 
-    fn iter(&self) -> impl Iterator<Item = &(K, V)> {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &(K, V)> {
         self.pages.iter().flat_map(|page| page.iter())
     }
 }

@@ -13,6 +13,7 @@ use crate::crypto::signed::Signed;
 use crate::membership::committee::Committee;
 use crate::state::RecoveryRecord;
 use crate::state::logged_ack::LoggedAck;
+use crate::state::owners::Owners;
 use crate::types::ack::{Ack, AckStatement, VerifiedAck};
 use crate::types::batch::{Batch, VerifiedBatch};
 use crate::types::certificate::{Certificate, VerifiedCertificate};
@@ -183,18 +184,13 @@ enum Metadata<'a> {
     Recovery(Cow<'a, RecoveryRecord>),
     Abandonment(NodeId, bool),
     LegacyPeerAck(Signed<AckStatement>, Option<LogIndex>, CompactTips),
+    /// Only earlier releases wrote this.
     BatchWithFingerprints(Cow<'a, SignedHeader>, Cow<'a, [Digest]>),
     Confirmation(Cow<'a, [MessageId]>),
     Showing(Cow<'a, [MessageId]>),
     Ack(Cow<'a, Ack>),
     PeerAck(Cow<'a, LoggedAck>),
-}
-
-/// Fingerprints may outlive their batch (D4). They are logged if they add at most 1/32 to it, so
-/// that its deletion hashes nothing.
-fn get_logged_fingerprints(batch: &VerifiedBatch) -> &[Digest] {
-    let fingerprints = batch.fingerprints();
-    if size_of_val(fingerprints) <= batch.body().len() / 32 { fingerprints } else { &[] }
+    SkipWithOwners(Cow<'a, Skip>, Cow<'a, Owners>),
 }
 
 fn check_senders(
@@ -213,18 +209,17 @@ impl Record {
             Self::PeerAck(ack) => Metadata::PeerAck(Cow::Borrowed(ack)),
             Self::Batch(batch) => {
                 payload = batch.body().clone();
-                let header = Cow::Borrowed(batch.signed_header());
-                match get_logged_fingerprints(batch) {
-                    [] => Metadata::Batch(header),
-                    fingerprints => Metadata::BatchWithFingerprints(header, fingerprints.into()),
-                }
+                Metadata::Batch(Cow::Borrowed(batch.signed_header()))
             }
             Self::Quorum(quorum) => Metadata::Quorum(Cow::Borrowed(quorum)),
             Self::Certificate(certificate) => Metadata::Certificate(Cow::Borrowed(&certificate.0)),
             Self::Delivery(delivery) => Metadata::Delivery(Cow::Borrowed(delivery)),
             Self::Confirmation(ids) => Metadata::Confirmation(ids.into()),
             Self::Showing(ids) => Metadata::Showing(ids.into()),
-            Self::Skip(skip) => Metadata::Skip(Cow::Borrowed(skip)),
+            Self::Skip(skip) => match &skip.owners {
+                Some(it) => Metadata::SkipWithOwners(Cow::Borrowed(skip), Cow::Borrowed(it)),
+                None => Metadata::Skip(Cow::Borrowed(skip)),
+            },
             Self::Evidence(evidence) => Metadata::Evidence(Cow::Borrowed(evidence)),
             Self::Abandonment { node, is_abandoned } => Metadata::Abandonment(*node, *is_abandoned),
             Self::ProducerExpiry(unix_ms) => Metadata::ProducerExpiry(*unix_ms),
@@ -260,6 +255,10 @@ impl Record {
             Metadata::Confirmation(ids) => Self::Confirmation(check_senders(ids, committee)?),
             Metadata::Showing(ids) => Self::Showing(check_senders(ids, committee)?),
             Metadata::Skip(skip) => Self::Skip(Box::new(skip.into_owned())),
+            Metadata::SkipWithOwners(skip, owners) => {
+                let owners = Some(owners.into_owned());
+                Self::Skip(Box::new(Skip { owners, ..skip.into_owned() }))
+            }
             Metadata::Evidence(evidence) => Self::Evidence(evidence.into_owned()),
             Metadata::Abandonment(node, is_abandoned) => Self::Abandonment { node, is_abandoned },
             Metadata::ProducerExpiry(unix_ms) => Self::ProducerExpiry(unix_ms),
@@ -310,9 +309,7 @@ impl Record {
         const STATEMENT_BYTES: usize = 512;
         STATEMENT_BYTES
             + match self {
-                Self::Batch(batch) => {
-                    batch.weight_bytes() + size_of_val(get_logged_fingerprints(batch))
-                }
+                Self::Batch(batch) => batch.weight_bytes(),
                 Self::Ack(ack) => ack.tips.chain_count() * size_of::<Tip>() * 3 / 2,
                 Self::PeerAck(ack) => ack.tips.estimate_size_bytes(),
                 Self::Quorum(quorum) => size_of_val(&quorum.acks[..]),

@@ -27,7 +27,7 @@ pub enum RecoveryRecord {
     /// S4: the chains on which this node has not covered the superseded tips of a quorum.
     /// Only the first release ended a recovery with any; a later recovery clears them.
     Unreported(BTreeSet<NodeId>),
-    /// D3: `count` conflicts of the firm of `chain` are among the batches that this node has skipped.
+    /// An earlier release has skipped `count` conflicts (D3) of the firm of `chain`.
     Conflicts { chain: NodeId, count: u64 },
     /// O7: drops the uncertified batches of a forked chain.
     BranchChange { chain: NodeId },

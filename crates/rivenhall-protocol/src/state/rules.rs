@@ -73,9 +73,8 @@ impl DurableState {
             && counters.check(is_within_window, AckExceedsWindow)
             && counters.check(self.check_dependencies(sender, height), AckLacksDependency)
             && counters.check(self.check_requirements(sender, height), AckLacksRequirement)
-            && counters.check(self.check_tokens(sender, height), AckLacksToken)
+            && counters.check(self.check_ownership(sender, height), AckLacksToken)
             && self.check_limits(sender, height)
-            && counters.check(self.check_producer_numbers(sender, height), AckFindsReuse)
     }
 
     /// B5: the delivery of the chain's next batch, if the node has its body and a certificate,

@@ -16,7 +16,7 @@ use crate::types::header::{Header, HeaderFields, SignedHeader};
 use crate::types::message::{FingerprintBatch, Message, RawMessage};
 use crate::types::opening::Opening;
 use crate::types::summary::{Summary, SummaryBuilder};
-use crate::types::token::TokenChanges;
+use crate::types::token::{TokenChanges, TokenTransfers};
 use crate::wire::codec;
 
 pub(crate) const SALT_BYTES: usize = size_of::<Digest>();
@@ -61,7 +61,7 @@ impl Batch {
                 opening,
                 token_changes: None,
             });
-        } else if header.is_control {
+        } else if header.is_control() {
             let token_changes = Some(Arc::new(TokenChanges::decode(&self, committee)?));
             let (summary, fingerprints, opening) = Default::default();
             return Ok(VerifiedBatch {
@@ -146,12 +146,19 @@ impl VerifiedBatch {
         &self.fingerprints
     }
 
+    /// O3: `None` unless this is a control batch.
+    pub fn token_transfers(&self) -> Option<&TokenTransfers> {
+        Some(&self.token_changes.as_ref()?.transfers)
+    }
+
     /// What the batch counts against a window (B2) or a buffer (R4). A requirement of 17 encoded
     /// bytes takes over 100 in memory, so the body alone would not bound what a liar can pin.
     pub(crate) fn weight_bytes(&self) -> usize {
         const SUMMARY_ENTRY_BYTES: usize = 1024;
+        const TRANSFER_BYTES: usize = 256;
         let entry_count = self.summary.runs.len() + self.summary.requirements.len();
-        self.body().len().max(entry_count * SUMMARY_ENTRY_BYTES)
+        let transfer_bytes = self.token_transfers().map_or(0, |it| it.len() * TRANSFER_BYTES);
+        self.body().len().max(entry_count * SUMMARY_ENTRY_BYTES + transfer_bytes)
     }
 
     /// The salt of each message, and the tree whose root is the body digest.

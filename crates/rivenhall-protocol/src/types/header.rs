@@ -9,6 +9,7 @@ use crate::types::chain_vector::Position;
 use crate::types::error::{PeerFault, ensure};
 use crate::types::ids::{Height, Incarnation, NodeId, Sequence};
 use crate::types::range::RangePosition;
+use crate::wire::codec::deserialize_trailer;
 
 pub type Header = Hashed<HeaderFields>;
 pub type SignedHeader = Signed<HeaderFields>;
@@ -34,19 +35,16 @@ pub struct HeaderFields {
     pub producer_expiry_unix_ms: u64,
     /// For each chain, the height that is delivered before this batch.
     pub dependencies: Position,
-    /// O3: whether the body is [`TokenChanges`](crate::TokenChanges). It is encoded only if set, so
-    /// earlier releases' headers keep their digests.
-    #[serde(
-        skip_serializing_if = "std::ops::Not::not",
-        deserialize_with = "deserialize_trailing_flag"
-    )]
-    pub is_control: bool,
+    /// `None` in a header of an earlier release, whose encoding ends before it.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_trailer")]
+    pub extension: Option<HeaderExtension>,
 }
 
-fn deserialize_trailing_flag<'de, D: serde::Deserializer<'de>>(
-    deserializer: D,
-) -> Result<bool, D::Error> {
-    Ok(bool::deserialize(deserializer).unwrap_or(false))
+/// The fields that data format 3 has added to a header.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeaderExtension {
+    /// O3: whether the body is [`TokenChanges`](crate::TokenChanges).
+    pub is_control: bool,
 }
 
 impl Hashable for HeaderFields {
@@ -90,13 +88,23 @@ impl HeaderFields {
             range,
             producer_expiry_unix_ms: get_producer_expiry(parent),
             dependencies,
-            is_control: false,
+            extension: Some(HeaderExtension::default()),
         }
+    }
+
+    /// Whether an earlier release has signed this header.
+    pub fn is_released(&self) -> bool {
+        self.extension.is_none()
+    }
+
+    /// O3: whether the body is [`TokenChanges`](crate::TokenChanges).
+    pub fn is_control(&self) -> bool {
+        self.extension.as_ref().is_some_and(|extension| extension.is_control)
     }
 
     /// S5: whether the body is an [`Opening`](crate::Opening).
     pub fn is_opening(&self) -> bool {
-        self.message_count == 0 && self.body_bytes > 0 && !self.is_control
+        self.message_count == 0 && self.body_bytes > 0 && !self.is_control()
     }
 
     /// O4
@@ -136,7 +144,7 @@ impl HeaderFields {
         check(self.dependencies.chain_count() == committee.size(), "wrong dependency count")?;
         check(self.dependencies[self.sender] < self.height, "it depends on itself")?;
         check((1..u64::MAX / 2).contains(&self.first_sequence.0), "first_sequence out of range")?;
-        check(!self.is_control || self.message_count == 0, "a control batch has a message")?;
+        check(!self.is_control() || self.message_count == 0, "a control batch has a message")?;
         check(self.message_count as usize <= limits.max_batch_messages, "too many messages")?;
         let max_body_bytes =
             if self.is_opening() { committee.max_opening_bytes() } else { limits.max_batch_bytes };

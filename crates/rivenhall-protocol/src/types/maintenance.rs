@@ -48,8 +48,6 @@ pub struct MaintenanceRequest {
     pub correctable: Position,
     /// G2: downloads of [`MaintenanceReport::missing_ranges`].
     pub restored_ranges: Vec<Arc<VerifiedRange>>,
-    /// D4: the heights above which digests are needed.
-    pub horizon: Position,
     /// B1: this node's lowest uncertified batch, which possibly no peer has.
     pub uncertified_batch: Option<LogIndex>,
     /// The records up to `last_index` that later records may refer to.
@@ -91,8 +89,6 @@ pub struct MaintenanceReport {
     pub snapshot_floor: Option<Position>,
     /// G5: the part of `snapshot_floor` that neither the log nor the archive can supply.
     pub deleted: Position,
-    /// D4: by chain, the space of the needed digests whose batches are deleted.
-    pub digest_bytes: Vec<u64>,
     /// G4: space is short, and maintenance has been unable to free any for a while, because these
     /// heights are not stable.
     pub awaited: Option<Position>,

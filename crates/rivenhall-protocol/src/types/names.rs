@@ -10,12 +10,14 @@ use serde::{Deserialize, Serialize};
 use crate::crypto::Domain;
 use crate::membership::committee::Committee;
 use crate::types::error::InvalidInput;
+use crate::types::ids::NodeId;
 use crate::wire::codec::byte_string;
 
 /// Applies to firm names, producer names and subjects, whose encoding has a one-byte length.
 pub const MAX_NAME_BYTES: usize = 255;
 
 const UNNAMED_PREFIX: char = '~';
+const NODE_SEPARATOR: char = ':';
 const OWNER_SEPARATOR: char = '@';
 
 pub(crate) fn validate_text(parameter: &'static str, text: &str) -> Result<(), InvalidInput> {
@@ -43,7 +45,7 @@ pub(crate) fn validate_name(parameter: &'static str, name: &str) -> Result<(), I
 
 pub(crate) fn validate_producer_name(name: &str) -> Result<(), InvalidInput> {
     validate_name("producer name", name)?;
-    if !is_named_producer(name) && parse_creation_time(name).is_none() {
+    if !is_named_producer(name) && parse_unnamed(name).is_none() {
         let rule = "the prefix '~' is reserved for unnamed producers";
         return Err(InvalidInput::new("producer name", name, rule));
     }
@@ -54,8 +56,13 @@ pub(crate) fn is_named_producer(name: &str) -> bool {
     !name.starts_with(UNNAMED_PREFIX)
 }
 
-fn parse_creation_time(name: &str) -> Option<u64> {
-    name.strip_prefix(UNNAMED_PREFIX)?.split_once('-')?.0.parse().ok()
+/// The home node and the creation time in `~[NODE:]UNIX_MS-SUFFIX`.
+fn parse_unnamed(name: &str) -> Option<(Option<NodeId>, u64)> {
+    let (prefix, _) = name.strip_prefix(UNNAMED_PREFIX)?.split_once('-')?;
+    Some(match prefix.split_once(NODE_SEPARATOR) {
+        Some((node, time)) => (Some(NodeId(node.parse().ok()?)), time.parse().ok()?),
+        None => (None, prefix.parse().ok()?),
+    })
 }
 
 /// A producer's name, unique in its firm. Clones are cheap.
@@ -68,6 +75,17 @@ impl ProducerName {
     /// nodes can let it expire (D1).
     pub fn new_unnamed(created_unix_ms: u64, random: [u8; 16]) -> Self {
         Self(format!("{UNNAMED_PREFIX}{created_unix_ms}-{}", hex::encode(random)).into())
+    }
+
+    /// O1: moves this unnamed producer into the namespace of `node`, where its first message needs no
+    /// transfer. A named producer is returned unchanged.
+    pub fn with_home_node(self, node: NodeId) -> Self {
+        match (self.created_unix_ms(), self.0.split_once('-')) {
+            (Some(time), Some((_, suffix))) => {
+                Self(format!("{UNNAMED_PREFIX}{node}{NODE_SEPARATOR}{time}-{suffix}").into())
+            }
+            _ => self,
+        }
     }
 
     /// Appends the client that may use this unnamed producer.
@@ -90,7 +108,7 @@ impl ProducerName {
 
     /// `None` for a named producer.
     pub fn created_unix_ms(&self) -> Option<u64> {
-        parse_creation_time(&self.0)
+        Some(parse_unnamed(&self.0)?.1)
     }
 
     pub fn to_key(&self) -> ProducerKey {
@@ -111,16 +129,30 @@ pub struct ProducerKey {
 }
 
 impl ProducerKey {
+    /// With a home node, this and that node's ID replace the end of `hash`. Nobody can require an
+    /// unnamed producer, so its hash may be shorter.
+    const HOME_NODE_TAG: [u8; 4] = *b"home";
+
     pub(crate) fn is_named(&self) -> bool {
         self.created_unix_ms() == u64::MAX
     }
 
     pub fn new(name: &str) -> Self {
         let digest = Domain::PRODUCER.hash(name.as_bytes());
-        Self {
-            created_unix_ms: parse_creation_time(name).unwrap_or(u64::MAX),
-            hash: std::array::from_fn(|index| digest.0[index]),
+        let (home_node, created_unix_ms) = parse_unnamed(name).unwrap_or((None, u64::MAX));
+        let mut hash = std::array::from_fn(|index| digest.0[index]);
+        if let Some(node) = home_node {
+            let [high, low] = node.0.to_be_bytes();
+            hash[18..].copy_from_slice(&[&Self::HOME_NODE_TAG[..], &[high, low]].concat());
         }
+        Self { created_unix_ms, hash }
+    }
+
+    /// O1: the node in whose namespace an unnamed producer is.
+    pub(crate) fn get_home_node(&self) -> Option<NodeId> {
+        let &[.., high, low] = &self.hash;
+        (!self.is_named() && self.hash[18..22] == Self::HOME_NODE_TAG)
+            .then(|| NodeId(u16::from_be_bytes([high, low])))
     }
 
     /// The lowest key of a producer that was created at `created_unix_ms`.

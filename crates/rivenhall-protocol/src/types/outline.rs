@@ -12,6 +12,7 @@ use crate::types::chain_vector::Position;
 use crate::types::header::SignedHeader;
 use crate::types::ids::{Height, NodeId, Sequence};
 use crate::types::summary::ProducerRun;
+use crate::types::token::TokenTransfers;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Outline {
@@ -121,6 +122,9 @@ pub trait History {
         chain: NodeId,
         height: Height,
     ) -> Result<SignedHeader, Self::Error>;
+
+    /// The batch is a control batch (O3).
+    fn load_transfers(&self, chain: NodeId, height: Height) -> Result<TokenTransfers, Self::Error>;
 
     /// Like [`Self::visit_runs`], for `chain` alone.
     fn visit_chain(

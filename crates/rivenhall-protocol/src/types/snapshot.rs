@@ -1,27 +1,31 @@
 //! Snapshots: what a node needs of the history up to a position to continue from there (G5).
 //!
-//! Each chain's part depends on its firm's heights alone, so a position need not be causally
-//! closed, and the higher parts of two snapshots form a snapshot again.
+//! Each chain's part depends on its firm's heights alone, so the higher parts of two snapshots form
+//! a snapshot again. A position need not be causally closed, other than for its transfers (O9).
 
 use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
 
 use crate::membership::committee::Committee;
-use crate::state::copies::{CopySearch, find_overlaps};
-use crate::state::producers::{Horizon, Producers};
+use crate::state::copies::{CopySearch, compute_horizon, find_overlaps};
+use crate::state::owners::{Creations, Owners, list_created_producers};
+use crate::state::producers::{Producers, get_firm_expiry};
 use crate::state::record::{Delivery, DuplicateRun, Record};
 use crate::types::chain_vector::Position;
 use crate::types::header::SignedHeader;
 use crate::types::ids::{Height, LogIndex, MessageId, NodeId, Sequence};
 use crate::types::outline::History;
 
-/// The outlines of its needed digests (D4) belong to a snapshot, but are stored apart.
+/// The outlines above its horizon belong to a snapshot, but are stored apart.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
     pub headers: SnapshotHeaders,
     /// Indexed by chain.
     pub(crate) producers: Vec<Producers>,
+    /// They are encoded apart, after what an earlier release has stored.
+    #[serde(skip)]
+    pub owners: Owners,
 }
 
 /// The last header of each chain that has one, indexed by chain.
@@ -35,6 +39,9 @@ pub struct Skip {
     pub delivery: Delivery,
     pub(crate) header: SignedHeader,
     pub(crate) producers: Producers,
+    /// O9: those of the snapshot, in its first skip.
+    #[serde(skip)]
+    pub(crate) owners: Option<Owners>,
 }
 
 impl Snapshot {
@@ -44,23 +51,34 @@ impl Snapshot {
         Self {
             headers: SnapshotHeaders(vec![None; size]),
             producers: vec![Producers::default(); size],
+            owners: Owners::new(committee),
         }
     }
 
-    /// Moves each chain that is below `position` up to it.
+    /// Moves each chain that is below `position` up to it, but not past a transfer or handover that
+    /// depends on a batch beyond it. Only a liar's release gives such a position.
     pub fn advance_to<H: History>(
         &self,
         position: &Position,
         committee: &Committee,
         history: &H,
     ) -> Result<Self, H::Error> {
-        let headers = self.headers.advance_to(position, history)?;
-        let mut producers = self.producers.clone();
-        history.visit_runs(&self.headers.get_position(), position, |chain, height, runs| {
-            producers[chain.index()].insert_batch(committee, height, runs);
+        let (start, headers) =
+            (self.headers.get_position(), self.headers.advance_to(position, history)?);
+        let (mut producers, mut owners) = (self.producers.clone(), self.owners.clone());
+        let mut creations = Creations::new();
+        history.visit_runs(&start, position, |chain, height, runs| {
+            producers[chain.index()].insert_batch(runs);
+            if !runs.is_empty() && committee.get_firm_of(chain).len() > 1 {
+                creations.insert((chain, height), list_created_producers(runs).collect());
+            }
             Ok(ControlFlow::Continue(()))
         })?;
-        Ok(Self { headers, producers }.apply_horizons(committee))
+        let reached = owners.replay_batches((&start, position), &creations, committee, history)?;
+        if !position.is_within(&reached) {
+            return self.advance_to(&reached, committee, history);
+        }
+        Ok(Self { headers, producers, owners }.remove_expired(committee))
     }
 
     /// Takes each chain's part from the snapshot in which it is higher.
@@ -71,7 +89,8 @@ impl Snapshot {
             self.headers.0[index].clone_from(&other.headers.0[index]);
             self.producers[index].clone_from(&other.producers[index]);
         }
-        self.apply_horizons(committee)
+        self.owners.merge(&heights, &other.owners);
+        self.remove_expired(committee)
     }
 
     /// The deliveries that move a node from `delivered` to this snapshot. Its `history` has the
@@ -113,6 +132,7 @@ impl Snapshot {
         skips: &[Delivery],
         delivered: &Position,
     ) -> Option<Vec<Record>> {
+        let mut owners = Some(&self.owners);
         let create_record = |header: &SignedHeader| {
             let delivery =
                 skips.iter().find(|it| (it.chain, it.height) == (header.sender, header.height))?;
@@ -121,6 +141,7 @@ impl Snapshot {
                 delivery: delivery.clone(),
                 header: header.clone(),
                 producers,
+                owners: owners.take().cloned(),
             })))
         };
         let headers = self.headers.iter();
@@ -168,11 +189,12 @@ impl Snapshot {
         Ok(duplicates)
     }
 
-    fn apply_horizons(mut self, committee: &Committee) -> Self {
-        for (producers, horizon) in
-            self.producers.iter_mut().zip(self.headers.list_horizons(committee))
-        {
-            producers.apply_horizon(horizon);
+    fn remove_expired(mut self, committee: &Committee) -> Self {
+        for chain in committee.node_ids() {
+            let firm = committee.get_firm_of(chain);
+            let expiry_unix_ms = get_firm_expiry(firm, |it| self.headers.0[it.index()].as_deref());
+            self.producers[chain.index()].remove_expired(expiry_unix_ms);
+            self.owners.get_table_mut(firm).into_iter().for_each(|it| it.remove_expired(expiry_unix_ms));
         }
         self
     }
@@ -187,9 +209,10 @@ impl SnapshotHeaders {
         (0..self.0.len() as u16).map(|chain| self.get_height(NodeId(chain))).collect()
     }
 
-    /// D4: the heights above which digests are needed.
+    /// The heights above which outlines are needed.
     pub fn get_horizon(&self, committee: &Committee) -> Position {
-        self.list_horizons(committee).map(|horizon| horizon.height).collect()
+        let get_header = |node: NodeId| self.0[node.index()].as_deref();
+        committee.node_ids().map(|chain| compute_horizon(committee, chain, get_header)).collect()
     }
 
     /// Moves each chain that is below `position` up to it.
@@ -211,8 +234,4 @@ impl SnapshotHeaders {
         self.0.iter().flatten()
     }
 
-    fn list_horizons(&self, committee: &Committee) -> impl Iterator<Item = Horizon> {
-        let get_header = |node: NodeId| self.0[node.index()].as_deref();
-        committee.node_ids().map(move |chain| Horizon::new(committee, chain, get_header))
-    }
 }

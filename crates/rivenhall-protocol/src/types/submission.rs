@@ -34,6 +34,11 @@ impl<'a> SubmissionBuilder<'a> {
         dependency_timeout: Duration,
     ) -> Result<Self, InvalidInput> {
         after.validate(committee)?;
+        let home_node = producer.to_key().get_home_node();
+        if home_node.is_some_and(|it| !committee.get_firm_of(node).contains(&it)) {
+            let rule = "the node that it names is not in this firm";
+            return Err(InvalidInput::new("producer name", producer, rule));
+        }
         let submission = Submission {
             client: ClientId::default(),
             producer,

@@ -8,7 +8,7 @@ use crate::crypto::{Domain, SigningKey};
 use crate::membership::committee::Committee;
 use crate::types::batch::Batch;
 use crate::types::error::{PeerFault, ensure};
-use crate::types::header::{HeaderFields, SignedHeader};
+use crate::types::header::{HeaderExtension, HeaderFields, SignedHeader};
 use crate::types::ids::NodeId;
 use crate::types::names::ProducerKey;
 use crate::wire::codec;
@@ -16,15 +16,28 @@ use crate::wire::codec;
 /// The right to use a producer's next number. One chain of the firm owns it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Token {
-    /// For number 1 of every producer of the firm.
-    Namespace,
+    /// It is the first variant, so that tokens sort by their producers' creation time.
     Producer(ProducerKey),
+    /// For number 1 of the unnamed producers that name this node.
+    NodeNamespace(NodeId),
+    /// For number 1 of all other producers of the firm.
+    FirmNamespace,
+    /// Stands for each producer that an earlier release has created, until that is transferred. Only
+    /// a handover moves it.
+    ReleasedProducers,
 }
+
+/// Each token with its recipient.
+pub type TokenTransfers = BTreeMap<Token, NodeId>;
 
 impl Token {
     /// The token that message `number` of `producer` needs.
     pub fn from_message(producer: ProducerKey, number: u64) -> Self {
-        if number == 1 { Self::Namespace } else { Self::Producer(producer) }
+        match (number, producer.get_home_node()) {
+            (1, Some(node)) => Self::NodeNamespace(node),
+            (1, None) => Self::FirmNamespace,
+            _ => Self::Producer(producer),
+        }
     }
 
     pub(crate) fn is_expired(self, expiry_unix_ms: u64) -> bool {
@@ -36,8 +49,7 @@ impl Token {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TokenChanges {
     pub requests: BTreeSet<Token>,
-    /// Each with its recipient.
-    pub transfers: BTreeMap<Token, NodeId>,
+    pub transfers: TokenTransfers,
 }
 
 impl TokenChanges {
@@ -51,7 +63,7 @@ impl TokenChanges {
     /// Fills in the `fields` that describe the body, and signs.
     pub fn sign(&self, mut fields: HeaderFields, committee: &Committee, key: &SigningKey) -> Batch {
         let body = codec::encode(self);
-        fields.is_control = true;
+        fields.extension = Some(HeaderExtension { is_control: true });
         fields.body_bytes = body.len() as u32;
         fields.body_digest = Domain::CONTROL.hash(&body);
         fields.range.is_last = fields.range.is_closed_by(fields.body_bytes, committee.limits());
@@ -68,6 +80,7 @@ impl TokenChanges {
         for (token, &recipient) in &changes.transfers {
             let is_sibling = committee.list_siblings(header.sender).any(|it| it == recipient);
             check(is_sibling, "the recipient of a token is not a sibling")?;
+            check(*token != Token::ReleasedProducers, "only a handover moves that token")?;
             // Nodes forget an expired producer at different times.
             check(!token.is_expired(header.producer_expiry_unix_ms), "a producer has expired")?;
         }

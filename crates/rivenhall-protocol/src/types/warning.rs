@@ -24,11 +24,6 @@ pub enum Warning {
     )]
     MissingShards,
     #[error(
-        "node {0} sends no batch, so duplicate digests of its firm accumulate without their \
-         messages; start it, if necessary with an empty disk"
-    )]
-    DigestsHeld(NodeId),
-    #[error(
         "this node's recovery is unfinished on the chain of node {0}, for which it still counts as \
          a lost disk; restart it with `rivenhall node run --restored` while no other node recovers"
     )]
@@ -72,9 +67,6 @@ pub struct LimitUsage {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LimitKind {
-    NeededDigests,
-    /// A part of the sender's own disk budget, which its peers do not enforce.
-    DigestBytes,
     Producers,
     /// A part of the smallest disk budget in a quorum that includes the sender.
     StoredProducers,
@@ -89,8 +81,6 @@ impl fmt::Display for LimitUsage {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { chain, kind, count, limit, holder } = self;
         let unit = match kind {
-            LimitKind::NeededDigests => "duplicate digests (limits.max_needed_digests)",
-            LimitKind::DigestBytes => "bytes of duplicate digests (part of storage.disk_budget)",
             LimitKind::StoredProducers => {
                 "producers (part of the smallest storage.disk_budget in a quorum)"
             }
@@ -104,7 +94,7 @@ impl fmt::Display for LimitUsage {
             ),
             None => write!(
                 formatter,
-                "the count falls as messages are delivered and unnamed producers expire"
+                "the count falls as unnamed producers expire"
             ),
         }
     }

@@ -49,8 +49,7 @@ impl OutlineSet {
                 let first_sequence = outline.runs.first().map_or(0, |run| run.first_sequence.0);
                 committee.contains(outline.chain)
                     && count_messages(&outline.runs, first_sequence).is_some_and(|count| {
-                        committee.get_firm_of(outline.chain).len() == 1
-                            || count == outline.fingerprints.len() as u64
+                        [0, count].contains(&(outline.fingerprints.len() as u64))
                     })
             })
     }
@@ -59,6 +58,7 @@ impl OutlineSet {
 impl Snapshot {
     pub fn is_well_formed(&self, committee: &Committee) -> bool {
         [self.headers.0.len(), self.producers.len()] == [committee.size(); 2]
+            && self.owners.is_well_formed(committee)
             && self.headers.0.iter().zip(committee.node_ids()).all(|(header, chain)| {
                 header.as_ref().is_none_or(|it| {
                     it.sender == chain && is_ordinal(it.height.0) && it.validate(committee).is_ok()

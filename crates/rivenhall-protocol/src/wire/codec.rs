@@ -44,6 +44,13 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, PeerFault> 
     Ok(value)
 }
 
+/// Serde adapter for a last field that an earlier format lacks. It is then the default.
+pub fn deserialize_trailer<'de, D: serde::Deserializer<'de>, T: serde::Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
+}
+
 /// Appends a width of 1, 2, 4 or 8 bytes, and `values` as little-endian integers of that width, the
 /// smallest that fits all. Unlike varints, this vectorizes.
 pub(crate) fn pack_integers(

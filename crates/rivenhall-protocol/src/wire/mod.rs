@@ -5,7 +5,6 @@ pub(crate) mod codec;
 pub(crate) mod compact_ack;
 pub(crate) mod datagram;
 pub(crate) mod feed;
-pub(crate) mod number_check;
 pub(crate) mod parity;
 pub(crate) mod probe;
 pub(crate) mod recovery_message;
@@ -21,7 +20,6 @@ use serde::{Deserialize, Serialize};
 
 use self::codec::Encoded;
 use self::feed::RelayRequest;
-use self::number_check::NumberCheck;
 use self::probe::Probe;
 use self::recovery_message::RecoveryMessage;
 use self::snapshot_message::SnapshotMessage;
@@ -68,7 +66,6 @@ pub enum PeerMessage {
     /// D4: the sender's disk capacity in bytes, which limits the producers that it acks.
     DiskCapacity(u64),
     RelayRequest(RelayRequest),
-    NumberCheck(NumberCheck),
     Probe(Probe),
     /// C2: how far the sender and its subscribers are behind.
     LagReport {
@@ -134,7 +131,6 @@ enum Frame<'a> {
     Range(Cow<'a, RangeProof>),
     Shard(RangeId, NodeId, Cow<'a, [Digest]>, Option<Cow<'a, RangeProof>>),
     RelayRequest(RelayRequest),
-    NumberCheck(NumberCheck),
     ShareExceeded(bool),
     LagReport(u16),
     Probe(Probe),
@@ -190,7 +186,6 @@ impl PeerMessage {
             Self::DiskCapacity(size_bytes) => Frame::DiskCapacity(*size_bytes).encode(),
             Self::Recovery(message) => Frame::Recovery(message.clone()).encode(),
             Self::RelayRequest(request) => Frame::RelayRequest(request.clone()).encode(),
-            Self::NumberCheck(check) => Frame::NumberCheck(check.clone()).encode(),
             Self::Probe(probe) => Frame::Probe(probe.clone()).encode(),
             Self::LagReport { lag_ms } => Frame::LagReport(*lag_ms).encode(),
             Self::RangeRequest(request) => Frame::RangeRequest(*request).encode(),
@@ -274,7 +269,6 @@ impl PeerMessage {
                 message.verify(committee)?;
                 Self::Recovery(message)
             }
-            Frame::NumberCheck(check) => Self::NumberCheck(check.validate()?),
             Frame::ShareExceeded(is_exceeded) => Self::ShareExceeded(is_exceeded),
             Frame::DiskCapacity(size_bytes) => Self::DiskCapacity(size_bytes),
             Frame::Probe(probe) => Self::Probe(probe.validate(committee)?),

@@ -2,10 +2,17 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::number_check::CheckRound;
 use crate::membership::committee::Committee;
 use crate::types::chain_vector::Position;
 use crate::types::error::{PeerFault, ensure};
+
+/// Ties a response to the time at which it was requested.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckRound {
+    /// Random at each start of the requester.
+    pub nonce: u128,
+    pub index: u64,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Probe {

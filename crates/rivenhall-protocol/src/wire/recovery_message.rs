@@ -30,9 +30,6 @@ pub enum RecoveryMessage {
     Probe(SignedHeader),
     AncestorRequest(AncestorQuery),
     Ancestor(AncestorQuery, Tip),
-    /// D3: by chain, the sender's delivered height and the conflicts that it has charged to that
-    /// chain. It follows a response, because a snapshot has no such counts.
-    Conflicts(Vec<(Height, u64)>),
 }
 
 /// S4: asks for the peer's highest acked tip of `chain` up to `max_slot`.
@@ -68,10 +65,6 @@ impl RecoveryMessage {
             Self::AncestorRequest(query) | Self::Ancestor(query, _) => {
                 committee.check_member(query.chain)
             }
-            Self::Conflicts(counts) => ensure(
-                counts.len() == committee.size(),
-                postcard::Error::DeserializeBadEncoding.into(),
-            ),
         }
     }
 }

@@ -65,7 +65,7 @@ pub struct ChunkId {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SnapshotPart {
     Headers,
-    /// The encoded producers from `offset` on. Only the last chunk is shorter than a full batch.
+    /// The encoded producers and owners from `offset` on. Only the last chunk is shorter than a full batch.
     Producers {
         offset: usize,
     },
@@ -159,8 +159,11 @@ impl ChunkId {
                 codec::encode(&Vec::from_iter(headers.iter().map(|it| &it.content)))
             }
             SnapshotPart::Producers { offset } => {
-                let bytes =
-                    codec::encode(&base.advance_to(&self.position, committee, history)?.producers);
+                let snapshot = base.advance_to(&self.position, committee, history)?;
+                if snapshot.headers.get_position() != self.position {
+                    return Ok(None);
+                }
+                let bytes = codec::encode(&(snapshot.producers, snapshot.owners));
                 let remainder = bytes.get(*offset..).unwrap_or_default();
                 remainder[..remainder.len().min(committee.limits().max_batch_bytes)].to_vec()
             }

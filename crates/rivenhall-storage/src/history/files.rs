@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rivenhall_protocol::{
-    Committee, Digest, DurableState, Height, HeightRanges, LogIndex, NodeId, Outline, OutlineSet,
-    Position, SignedHeader, SnapshotHeaders,
+    Committee, DurableState, Height, HeightRanges, LogIndex, NodeId, Outline, OutlineSet,
+    Position, SignedHeader, SnapshotHeaders, TokenTransfers, deserialize_trailer,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -48,6 +48,9 @@ pub(super) struct OutlineFile {
     pub(super) set: OutlineSet,
     /// Only those above the base, at which a snapshot may end.
     pub(super) headers: Vec<SignedHeader>,
+    /// O9: those of the control batches among `headers`.
+    #[serde(deserialize_with = "deserialize_trailer")]
+    pub(super) transfers: BTreeMap<(NodeId, Height), TokenTransfers>,
 }
 
 impl OutlineFile {
@@ -70,16 +73,20 @@ impl OutlineFile {
     pub(super) fn estimate_memory_bytes(&self) -> usize {
         /// A signature, a digest, and the fixed fields both decoded and encoded.
         const HEADER_BYTES: usize = 400;
+        const TRANSFER_BYTES: usize = 100;
         let header_sizes =
             self.headers.iter().map(|it| HEADER_BYTES + 12 * it.dependencies.chain_count());
-        self.set.outlines.iter().map(Outline::estimate_size_bytes).chain(header_sizes).sum()
+        let transfer_sizes = self.transfers.values().map(|it| (1 + it.len()) * TRANSFER_BYTES);
+        let outline_sizes = self.set.outlines.iter().map(Outline::estimate_size_bytes);
+        outline_sizes.chain(header_sizes).chain(transfer_sizes).sum()
     }
 
     fn to_summary(&self) -> FileSummary {
         let outlines = self.set.outlines.iter().map(|it| (it.chain, count_body_bytes(it)));
         let headers = self.headers.iter().map(|it| (it.sender, count_body_bytes(it)));
+        let transfers = self.transfers.iter().map(|(id, it)| (id.0, count_body_bytes(it)));
         let mut chain_bytes = BTreeMap::new();
-        for (chain, size_bytes) in outlines.chain(headers) {
+        for (chain, size_bytes) in outlines.chain(headers).chain(transfers) {
             *chain_bytes.entry(chain).or_default() += size_bytes as u64;
         }
         FileSummary { ranges: self.set.ranges.clone(), chain_bytes }
@@ -90,6 +97,7 @@ impl OutlineFile {
         self.set.outlines.extend(other.set.outlines);
         self.set.outlines.sort_by_key(|outline| (outline.chain, outline.height));
         self.set.outlines.dedup_by_key(|outline| (outline.chain, outline.height));
+        self.transfers.extend(other.transfers);
         self.headers.extend(other.headers);
         self.headers.sort_by_cached_key(|header| (header.sender, header.height));
     }
@@ -170,43 +178,13 @@ impl Store {
             .collect()
     }
 
-    /// D4: by chain, its space in the files that hold nothing of it up to `horizon`.
-    pub(crate) fn measure_digest_bytes(&self, horizon: &Position) -> Vec<u64> {
-        let mut digest_bytes = vec![0; self.committee.size()];
+    /// G6: by chain, its space in the files that hold nothing of it up to `horizon`.
+    pub(crate) fn measure_outline_bytes(&self, horizon: &Position) -> Vec<u64> {
+        let mut outline_bytes = vec![0; self.committee.size()];
         for (chain, space) in &self.history.catalog.read().chain_spaces {
-            digest_bytes[chain.index()] = space.sum_bytes_above(horizon[*chain]);
+            outline_bytes[chain.index()] = space.sum_bytes_above(horizon[*chain]);
         }
-        digest_bytes
-    }
-
-    /// D4: like [`Self::measure_digest_bytes`], with what the segments will add when they are retired.
-    /// The fingerprints of small messages exceed their segment.
-    pub(crate) fn forecast_digest_bytes(&self, horizon: &Position) -> Vec<u64> {
-        let mut digest_bytes = self.measure_digest_bytes(horizon);
-        let catalog = self.catalog.read();
-        let unretired = &catalog.sealed[catalog.count_retired()..];
-        for ((chain, height), size_bytes) in horizon.entries().zip(&mut digest_bytes) {
-            let start = if catalog.retired.get_chain(chain).height >= height {
-                &catalog.retired
-            } else {
-                let count =
-                    unretired.partition_point(|it| it.progress.get_chain(chain).height < height);
-                unretired.get(count).map_or(&catalog.progress, |it| &it.progress)
-            };
-            // G5: the outlines of skipped messages are in files already.
-            let counted =
-                start.get_chain(chain).sequence.max(catalog.progress.get_skipped(chain).sequence);
-            let message_count =
-                catalog.progress.get_chain(chain).sequence.0.saturating_sub(counted.0);
-            *size_bytes += message_count * self.get_fingerprint_bytes(chain);
-        }
-        digest_bytes
-    }
-
-    /// What one message of `chain` adds to an outline file.
-    pub(crate) fn get_fingerprint_bytes(&self, chain: NodeId) -> u64 {
-        let is_saved = self.committee.get_firm_of(chain).len() > 1 && self.get_archive().is_err();
-        if is_saved { size_of::<Digest>() as u64 } else { 0 }
+        outline_bytes
     }
 
     /// A file within `headers` of which a base with those headers would not need some range.
@@ -239,7 +217,7 @@ impl Store {
                 );
             }
         }
-        self.write_outline_file(OutlineFile { set, headers: Vec::new() }, Some(number))
+        self.write_outline_file(OutlineFile { set, ..OutlineFile::default() }, Some(number))
     }
 
     /// Deletes a damaged file and returns `None`. A search that needs it fetches it from peers.

@@ -174,12 +174,15 @@ fn add_delivery(
     }
     let stored = reader.open_delivery(Arc::clone(delivery));
     let mut outline = Outline::new(delivery);
-    if store.committee.get_firm_of(chain).len() > 1 {
-        let (header, fingerprints) = stored.load_fingerprints()?;
-        outline = outline.with_fingerprints(&header, fingerprints);
-        file.headers.extend((height > base_height).then_some(header));
-    } else if height > base_height {
-        file.headers.push(stored.load_signed_header()?);
+    let header = stored.load_signed_header()?;
+    if header.is_released() && store.committee.get_firm_of(chain).len() > 1 {
+        outline = outline.with_fingerprints(&header, stored.load_fingerprints()?.1);
+    }
+    if height > base_height {
+        if header.is_control() {
+            file.transfers.insert((chain, height), stored.load_transfers()?);
+        }
+        file.headers.push(header);
     }
     file.set.outlines.extend((delivery.message_count > 0).then_some(outline));
     file.set.ranges.insert(chain, height..=height);

@@ -1,4 +1,4 @@
-//! What outlives deleted payloads (D4, G5): the base snapshot, and the outlines above its horizon.
+//! What outlives deleted payloads (G5): the base snapshot, and the outlines above its horizon.
 //!
 //! The base is the earliest position that this node attests. It stays a little ahead of the log's
 //! floor and at most at the stable heights. So while every node keeps up, all outlines are in the
@@ -15,7 +15,7 @@ use std::io;
 
 use parking_lot::{Mutex, RwLock};
 use rivenhall_protocol::{
-    Attestation, ChunkId, Delivery, DurableState, NodeId, OutlineSet, Position, Record, Snapshot,
+    Attestation, ChunkId, Delivery, DurableState, NodeId, OutlineSet, Owners, Position, Record, Snapshot,
     SnapshotHeaders,
 };
 use serde::{Deserialize, Serialize};
@@ -116,7 +116,7 @@ impl Store {
     /// at the first deleted batch, and maintenance then replaces it.
     fn read_base(&self) -> Result<Base> {
         let body = BASE_FILE.read_body(&self.directory, &self.identity.salt)?;
-        let base = body.and_then(|body| postcard::from_bytes(&body).ok()).filter(|base: &Base| {
+        let base = body.and_then(|body| self.decode_base(&body)).filter(|base| {
             base.snapshot.is_well_formed(&self.committee)
                 && base.skips.iter().all(|skip| skip.is_well_formed(&self.committee))
         });
@@ -126,9 +126,20 @@ impl Store {
         }))
     }
 
+    /// The owners follow the base, unless an earlier release has written it.
+    fn decode_base(&self, body: &[u8]) -> Option<Base> {
+        let (mut base, trailer) = postcard::take_from_bytes::<Base>(body).ok()?;
+        base.snapshot.owners = match trailer {
+            [] => Owners::new(&self.committee),
+            _ => postcard::from_bytes(trailer).ok()?,
+        };
+        Some(base)
+    }
+
     fn write_base(&self, snapshot: Snapshot, skips: Vec<Delivery>) -> Result<()> {
         let base = Base { snapshot, skips };
-        BASE_FILE.write_body(&self.directory, &self.identity.salt, &encode_body(&base))?;
+        let body = encode_body(&(&base, &base.snapshot.owners));
+        BASE_FILE.write_body(&self.directory, &self.identity.salt, &body)?;
         self.publish_base(&base.snapshot)
     }
 
@@ -168,7 +179,7 @@ impl StoreReader {
             let error = io::Error::new(io::ErrorKind::QuotaExceeded, "raise storage.disk_budget");
             return Err(StorageError::from_io("write to", &self.store.directory.get_path(), error));
         }
-        self.store.write_outline_file(OutlineFile { set, headers: Vec::new() }, None)
+        self.store.write_outline_file(OutlineFile { set, ..OutlineFile::default() }, None)
     }
 
     /// Returns the records that the log must continue with, before any other delivery.

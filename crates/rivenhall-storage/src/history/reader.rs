@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use rivenhall_protocol::{
-    Delivery, Height, History, NodeId, Outline, Position, ProducerRun, SignedHeader,
+    Delivery, Height, History, NodeId, Outline, Position, ProducerRun, SignedHeader, TokenTransfers,
 };
 
 use super::files::OutlineFile;
@@ -86,6 +86,14 @@ impl History for HistoryReader<'_> {
         let delivery = self.load_delivery(chain, height)?;
         let (header, fingerprints) = delivery.load_fingerprints()?;
         Ok(Outline::new(&delivery).with_fingerprints(&header, fingerprints))
+    }
+
+    fn load_transfers(&self, chain: NodeId, height: Height) -> Result<TokenTransfers> {
+        let id = (chain, height);
+        match self.find_in_files(chain, height, |file| file.transfers.get(&id).cloned())? {
+            Some(transfers) => Ok(transfers),
+            None => self.load_delivery(chain, height)?.load_transfers(),
+        }
     }
 
     fn load_signed_header(&self, chain: NodeId, height: Height) -> Result<SignedHeader> {

@@ -22,8 +22,6 @@ struct ChainUsage {
     last_height: Height,
     batch_count: u64,
     batch_bytes: u64,
-    /// D4: what the outlines of a compacted segment take for the messages.
-    fingerprint_bytes: u64,
 }
 
 impl ChainUsage {
@@ -31,8 +29,7 @@ impl ChainUsage {
     fn get_part_above(self, height: Height) -> Self {
         let batch_count = self.batch_count.min(self.last_height.0.saturating_sub(height.0));
         let batch_bytes = scale_bytes(self.batch_bytes, batch_count, self.batch_count);
-        let fingerprint_bytes = scale_bytes(self.fingerprint_bytes, batch_count, self.batch_count);
-        Self { batch_count, batch_bytes, fingerprint_bytes, ..self }
+        Self { batch_count, batch_bytes, ..self }
     }
 
     fn estimate_bytes(&self, shard_threshold: u64) -> u64 {
@@ -57,14 +54,14 @@ impl SegmentUsage {
         let Ok((end, batches)) = reader.query_index_at(first_index, |index| {
             let deliveries = index.list_deliveries(self.next_index).iter().map(|it| &it.delivery);
             let batches = (deliveries.filter(|it| !it.is_skip())).map(|it| {
-                (it.chain, it.height, it.message_count, it.batch, find_size(index, it.batch))
+                (it.chain, it.height, it.batch, find_size(index, it.batch))
             });
             (index.get_end(), Vec::from_iter(batches))
         }) else {
             return;
         };
         (self.next_index, self.size_bytes) = (end.index, end.offset);
-        for (chain, height, message_count, batch, size_bytes) in batches {
+        for (chain, height, batch, size_bytes) in batches {
             let size_bytes = size_bytes
                 .or_else(|| {
                     Some(reader.store.catalog.read().manifest.carried.get(&batch)?.size_bytes)
@@ -73,8 +70,6 @@ impl SegmentUsage {
             let usage = &mut self.chains[chain.index()];
             usage.last_height = height;
             usage.batch_count += 1;
-            usage.fingerprint_bytes +=
-                u64::from(message_count) * reader.store.get_fingerprint_bytes(chain);
             usage.batch_bytes += size_bytes.unwrap_or(0);
         }
     }
@@ -105,7 +100,7 @@ impl HeldSpaceMeter {
         let mut held =
             self.sum_segments(&released, &deletable, store.committee.shard_threshold() as u64);
         held.reclaimable_bytes = log_bytes.saturating_sub(held.total_bytes);
-        let mut outline_bytes = store.measure_digest_bytes(step.stable);
+        let mut outline_bytes = store.measure_outline_bytes(step.stable);
         // G5: the outlines of a snapshot that is not installed yet are held by nobody.
         for (chain, size_bytes) in store.committee.node_ids().zip(&mut outline_bytes) {
             if store.catalog.read().retired.get_chain(chain).height <= step.stable[chain] {
@@ -178,8 +173,7 @@ impl HeldSpaceMeter {
                 };
                 let divisor = if is_compactable { shard_threshold } else { 1 };
                 let part = usage.get_part_above(floor);
-                let outline_bytes = if is_compactable { part.fingerprint_bytes } else { 0 };
-                let size_bytes = part.estimate_bytes(divisor) + outline_bytes;
+                let size_bytes = part.estimate_bytes(divisor);
                 held.chain_bytes[chain] += size_bytes;
                 attributed_bytes += size_bytes;
             }

@@ -198,7 +198,6 @@ impl Maintainer {
         drop(catalog);
         report.peer_releases = self.peer_releases.clone();
         report.stable = self.stable.clone();
-        report.digest_bytes = self.store.forecast_digest_bytes(&request.horizon);
         report.snapshot_floor = Some(get_snapshot_floor(&step));
         report.deleted = self.compute_deleted_heights(request);
         report.awaited = self.detect_stall(step.is_under_pressure && !is_reclaiming, request.now);

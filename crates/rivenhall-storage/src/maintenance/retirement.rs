@@ -93,7 +93,7 @@ impl Maintainer {
                 Progress::Blocked => return Ok(false),
             }
         }
-        // D4: a batch's fingerprints may outlive it, so one that is found damaged is fetched first.
+        // G5: a batch's outline may outlive it, so one that is found damaged is fetched first.
         let horizon = advance_horizon(step, segment)?;
         let may_wait = self.scrubber.may_await_patches(step, segment.first_index);
         let is_fetching = || may_wait && self.store.damage.is_fetching_between(&horizon, &heights);

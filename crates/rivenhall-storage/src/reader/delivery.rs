@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 
 use rivenhall_protocol::{
     Batch, BatchId, Certificate, Committee, Delivery, Digest, DuplicateRun, Encoded, LogIndex,
-    NodeId, Patch, Quorum, Record, SignedHeader, VerifiedBatch, load_ack_proofs,
+    NodeId, Patch, Quorum, Record, SignedHeader, TokenTransfers, VerifiedBatch, load_ack_proofs,
 };
 
 use super::{StoreReader, StoredBatch};
@@ -170,6 +170,11 @@ impl StoredDelivery<'_> {
         }
         let batch = self.load_batch()?;
         Ok((batch.signed_header().clone(), batch.fingerprints().into()))
+    }
+
+    /// O3: empty unless the batch is a control batch.
+    pub(crate) fn load_transfers(&self) -> Result<TokenTransfers> {
+        Ok(self.load_batch()?.token_transfers().cloned().unwrap_or_default())
     }
 
     /// The certificate whose first header is that of the batch.

@@ -88,9 +88,7 @@ impl Pipeline<'_> {
         self.intake.store_batches(sender, self.peers, self.state, self.outbox);
         self.tally.certify_chain(sender, announcers, self.state, self.outbox);
         let claims = self.tally.get_claims(sender);
-        while self.outbox.space.delivery_limit.admits_delivery(sender, self.state)
-            && self.outbox.space.unsent_batch_order.admits_delivery(sender, self.state)
-            && !self
+        while !self
                 .postponement
                 .postpone_delivery(self.now, sender, claims, self.peers, self.state)
             && let Some(delivery) = self.state.prepare_delivery(sender, &mut self.outbox.counters)

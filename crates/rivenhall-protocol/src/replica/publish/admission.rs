@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use crate::crypto::SigningKey;
 use crate::state::DurableState;
 use crate::types::batch::{BatchBuilder, VerifiedBatch};
-use crate::types::header::HeaderFields;
+use crate::types::header::{HeaderFields, get_producer_expiry};
 use crate::types::ids::{Height, MessageId, Sequence};
 use crate::types::names::{ProducerName, Requirement};
 use crate::types::output::{Receipt, RefusalReason};
@@ -121,6 +121,21 @@ impl<'a> Draft<'a> {
         self.get_reached_number(self.state.own_firm(), producer) + 1
     }
 
+    /// O8: like [`Self::get_next_number`], but also above what is acked in the siblings' chains.
+    pub(crate) fn get_unused_number(&self, producer: &ProducerName) -> u64 {
+        let used_number = self.state.get_used_number(self.state.node(), producer.to_key());
+        self.get_next_number(producer).max(used_number + 1)
+    }
+
+    /// O3: the token that a retry lacks for its messages beyond the delivered ones, if it has any.
+    pub(crate) fn find_missing_token(&self, last: &Submission) -> Option<Token> {
+        let token = Token::Producer(last.producer.to_key());
+        (self.outage.is_none()
+            && self.count_delivered(last) < last.message_count()
+            && !self.state.owns_token(self.state.node(), token, &self.fields.dependencies))
+        .then_some(token)
+    }
+
     pub(crate) fn decide(&mut self, submission: &mut Submission) -> Decision {
         let Submission { producer, first_number, after, .. } = &*submission;
         if self.count_delivered(submission) > 0 {
@@ -154,19 +169,31 @@ impl<'a> Draft<'a> {
             return Decision::Wait(RefusalReason::MissingMessage(id));
         }
         // The predecessor may be on its way from another node of the firm.
-        if *first_number > next_number {
+        if *first_number > self.get_unused_number(producer) {
             return Decision::Wait(RefusalReason::SequenceGap);
         }
         // A producer that this draft has used is owned, even if this draft has created it.
         let token = Token::from_message(producer.to_key(), *first_number);
-        if !self.numbers.contains_key(producer)
-            && !self.state.owns_token(self.state.node(), token, &self.fields.dependencies)
-        {
-            return Decision::Wait(RefusalReason::NumberUnconfirmed);
+        let is_owned = self.numbers.contains_key(producer)
+            || self.state.owns_token(self.state.node(), token, &self.fields.dependencies);
+        if !is_owned || *first_number > next_number {
+            return self.await_token(token);
         }
         match self.count_admissible(submission) {
             (0, Some(reason)) => Decision::Wait(reason),
             (count, _) => Decision::Admit(self.admit_messages(submission, count)),
+        }
+    }
+
+    /// O9: an owner cannot transfer a producer that it has expired. A closed chain is taken over.
+    fn await_token(&self, token: Token) -> Decision {
+        let owner = self.state.find_owner(token).map(|owner| self.state.get_chain(owner));
+        let header = owner.and_then(|it| it.delivered_header()).filter(|it| !it.is_closing());
+        match get_producer_expiry(header) {
+            expiry_unix_ms if token.is_expired(expiry_unix_ms) => {
+                Decision::Refuse(RefusalReason::ProducerExpired { expiry_unix_ms })
+            }
+            _ => Decision::Wait(RefusalReason::NumberUnconfirmed),
         }
     }
 

@@ -26,8 +26,7 @@ use crate::types::output::{
 use crate::types::submission::Submission;
 use crate::wire::feed::{Lane, MIN_STRIPED_BYTES};
 
-/// D4: how long an idle node lets its firm's fingerprints accumulate before it sends an empty
-/// batch. They are then released before their segment is deleted.
+/// O9: how long a new expiry time waits for a message, before an empty batch carries it.
 const EMPTY_BATCH_DELAY: Duration = Duration::from_secs(1);
 
 /// The last eighth of the window is only for clients that have less than that in flight, so that
@@ -74,12 +73,17 @@ pub(crate) struct Batcher {
     transfers: Transfers,
     /// O3: the sessions in `wait_list` that lack a token.
     token_waiters: BTreeSet<SessionId>,
+    /// O8: the sessions in `wait_list` that wait for `verified_at` to rise.
+    probe_waiters: BTreeSet<SessionId>,
+    is_probe_needed: bool,
+    /// C1: [`Freshness::verified_at`](crate::Freshness::verified_at).
+    verified_at: Option<Duration>,
     /// O6: these take no further submission until the driver closes them.
     aborted_sessions: BTreeSet<SessionId>,
     was_writer: bool,
     had_outage: bool,
-    /// Whether a batch without a message is allowed.
-    may_send: bool,
+    /// O3: whether this node may sign a batch without a message.
+    pub(crate) may_transfer: bool,
     queued_bytes: usize,
     max_queued_bytes: usize,
     /// Lowest height first.
@@ -132,7 +136,20 @@ impl Batcher {
             self.run_queue.retain(|turn| turn.session != id);
             self.wait_list.remove(id);
             self.token_waiters.remove(&id);
+            self.probe_waiters.remove(&id);
         }
+    }
+
+    pub(crate) fn handle_freshness(&mut self, verified_at: Option<Duration>) {
+        if std::mem::replace(&mut self.verified_at, verified_at) < verified_at {
+            let waiters = std::mem::take(&mut self.probe_waiters);
+            self.wake_sessions(waiters);
+        }
+    }
+
+    /// O8: whether a session has begun to wait for a probe since the last call.
+    pub(crate) fn take_probe_request(&mut self) -> bool {
+        std::mem::take(&mut self.is_probe_needed)
     }
 
     /// O5
@@ -157,7 +174,7 @@ impl Batcher {
     pub(crate) fn handle_delivery(&mut self, delivery: &Delivery, state: &DurableState) {
         if let Some(batch) = state.get_chain(delivery.chain).get_pending(delivery.height) {
             let (header, runs) = (&batch.header, &batch.summary.runs);
-            if delivery.is_own_firm && (header.is_control || header.is_opening()) {
+            if delivery.is_own_firm && (header.is_control() || header.is_opening()) {
                 self.transfers.schedule_check();
                 let waiters = std::mem::take(&mut self.token_waiters);
                 self.wake_sessions(waiters);
@@ -187,7 +204,7 @@ impl Batcher {
 
     pub(crate) fn get_timeout(&self) -> Option<Duration> {
         let runnable_at = (!self.run_queue.is_empty()).then_some(Duration::ZERO);
-        let control_at = self.transfers.get_timeout().filter(|_| self.may_send);
+        let control_at = self.transfers.get_timeout().filter(|_| self.may_transfer);
         let due_times =
             [runnable_at, self.empty_batch_at, self.wait_list.get_first_deadline(), control_at];
         Some(due_times.into_iter().flatten().min()?.max(self.next_draft_at))
@@ -256,16 +273,8 @@ impl Batcher {
         let wake_time = if outage.is_some() && !self.had_outage { Duration::MAX } else { now };
         self.had_outage = outage.is_some();
         self.wake_sessions(self.wait_list.list_expired(wake_time));
-        // D4, G4: empty batches release the fingerprints that cause these outages.
-        self.may_send = matches!(
-            outage,
-            None | Some(
-                RefusalReason::DiskFull { .. }
-                    | RefusalReason::ShareExceeded { .. }
-                    | RefusalReason::LimitReached(_)
-            )
-        );
-        let is_empty_batch_needed = self.may_send && state.is_holding_firm_state();
+        self.may_transfer &= !matches!(outage, Some(RefusalReason::NoQuorum { .. }));
+        let is_empty_batch_needed = self.may_transfer && state.is_expiry_unsent();
         self.empty_batch_at =
             is_empty_batch_needed.then(|| self.empty_batch_at.unwrap_or(now + EMPTY_BATCH_DELAY));
         if self.get_timeout().is_none_or(|timeout| now < timeout) {
@@ -273,7 +282,7 @@ impl Batcher {
         }
         (self.drafted_at, self.next_draft_at) = (now, now + pacer.batch_interval());
         self.send_messages(now, pacer, outage, key, state, outbox);
-        if self.may_send
+        if self.may_transfer
             && let draft = Draft::new(state, None, true)
             && !draft.is_full()
             && let Some(changes) = self.transfers.take_changes(now, state)
@@ -378,7 +387,7 @@ impl Batcher {
         let Turn { session: id, client, .. } = turn;
         let (_, session) = self.sessions.get_mut(&id).expect("a runnable session is open");
         let (old_bytes, mut receipts) = (session.queued_bytes(), Vec::new());
-        match session.fill_draft(now, draft, &mut receipts) {
+        match session.fill_draft(now, self.verified_at, draft, &mut receipts) {
             Some(Pause::Event(event)) => outbox.push_output(Output::Session(id, event)),
             Some(Pause::Wait(wait)) => self.wait_list.insert(id, wait),
             None => {}
@@ -386,6 +395,10 @@ impl Batcher {
         if let Some(token) = session.missing_token.take() {
             self.transfers.insert_need(now, token);
             self.token_waiters.insert(id);
+        }
+        if std::mem::take(&mut session.is_awaiting_probe) {
+            self.probe_waiters.insert(id);
+            self.is_probe_needed = true;
         }
         let size_bytes = old_bytes - session.queued_bytes();
         self.queued_bytes -= size_bytes;

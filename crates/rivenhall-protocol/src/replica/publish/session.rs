@@ -1,6 +1,7 @@
 //! One publish stream: its queued messages, and the order of its receipts and its refusal.
 
 use std::collections::VecDeque;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use super::admission::{Decision, Draft};
@@ -16,7 +17,7 @@ use crate::types::token::Token;
 /// that only a stalled chain refuses.
 pub(super) const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// O3: how long a session may wait for its token. It is below the clients' failover timeout, so
+/// O3: how long a session may wait for its token or a probe. It is below the clients' failover timeout, so
 /// that the outcome is a refusal and not unknown.
 const TOKEN_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -52,10 +53,15 @@ pub(crate) struct Session {
     dependency_wait_start: Option<Duration>,
     token_wait_start: Option<Duration>,
     capacity_wait_start: Option<Duration>,
+    /// O8: when the session first needed to know its producer's next number. It is cleared once the
+    /// queue is empty or a message is admitted, so that a long retry needs one probe.
+    probe_wait_start: Option<Duration>,
     /// Admitted messages without a receipt.
     in_flight_count: usize,
     /// O3: what the last turn has lacked.
     pub(super) missing_token: Option<Token>,
+    /// O8: whether the last turn has lacked a probe.
+    pub(super) is_awaiting_probe: bool,
 }
 
 impl Session {
@@ -121,6 +127,7 @@ impl Session {
     pub(crate) fn fill_draft(
         &mut self,
         now: Duration,
+        verified_at: Option<Duration>,
         draft: &mut Draft,
         receipts: &mut Vec<Receipt>,
     ) -> Option<Pause> {
@@ -131,19 +138,22 @@ impl Session {
         }
         while let Some(submission) = self.queue.front_mut() {
             let size_bytes = submission.size_bytes();
-            // S2: an incomplete log proves a receipt, but neither a conflict nor a free number.
-            let is_confirmed = draft.is_log_complete();
             let reason = match draft.decide(submission) {
                 Decision::Admit(admitted) => {
                     self.in_flight_count += admitted.len();
                     receipts.extend(admitted);
                     self.finish_prefix(size_bytes);
+                    self.probe_wait_start = None;
                     continue;
                 }
                 // Earlier messages get their receipts first.
                 Decision::Compare if self.in_flight_count > 0 => return None,
                 Decision::Compare => {
-                    let comparison = self.start_comparison(draft, is_confirmed);
+                    self.missing_token = self.queue.back().and_then(|it| draft.find_missing_token(it));
+                    let comparison = match self.check_probe(now, verified_at, draft) {
+                        ControlFlow::Continue(is_fresh) => self.start_comparison(draft, is_fresh),
+                        ControlFlow::Break(pause) => return Some(pause),
+                    };
                     return Some(Pause::Event(SessionEvent::Compare(comparison)));
                 }
                 Decision::AwaitOriginal => {
@@ -174,20 +184,41 @@ impl Session {
                     }
                     match reason {
                         // This refusal names the next free number.
-                        RefusalReason::SequenceGap if !is_confirmed => {
-                            RefusalReason::NumberUnconfirmed
-                        }
+                        RefusalReason::SequenceGap => match self.check_probe(now, verified_at, draft) {
+                            ControlFlow::Continue(true) => reason,
+                            ControlFlow::Continue(false) => RefusalReason::NumberUnconfirmed,
+                            ControlFlow::Break(pause) => return Some(pause),
+                        },
                         reason => reason,
                     }
                 }
                 Decision::Refuse(reason) => reason,
             };
-            let first_refused = (submission.producer.clone(), submission.first_number);
+            let first_refused = (self.queue[0].producer.clone(), self.queue[0].first_number);
             return Some(self.refuse(first_refused, reason, draft));
         }
         let first_refused = self.overflow.take()?;
         let reason = draft.outage().cloned().unwrap_or(RefusalReason::Overloaded);
         Some(self.refuse(first_refused, reason, draft))
+    }
+
+    /// O8: whether this node knows every number that had a receipt when the session first asked. It
+    /// waits for a probe (C1), unless there is no quorum or the log may be incomplete (S2).
+    fn check_probe(
+        &mut self,
+        now: Duration,
+        verified_at: Option<Duration>,
+        draft: &Draft,
+    ) -> ControlFlow<Pause, bool> {
+        let start = *self.probe_wait_start.get_or_insert(now);
+        let (is_fresh, deadline) = (verified_at >= Some(start), start + TOKEN_TIMEOUT);
+        let has_quorum = !matches!(draft.outage(), Some(RefusalReason::NoQuorum { .. }));
+        if is_fresh || now >= deadline || !has_quorum || !draft.is_log_complete() {
+            return ControlFlow::Continue(is_fresh && draft.is_log_complete());
+        }
+        (self.mode, self.is_awaiting_probe) = (Mode::Waiting, true);
+        let watermark = get_own_watermark(&self.queue[0], draft.state());
+        ControlFlow::Break(Pause::Wait(Wait { watermark, target: u64::MAX, deadline }))
     }
 
     /// Takes the leading retries of delivered messages, across submissions.
@@ -205,7 +236,7 @@ impl Session {
         }
         Comparison {
             next_number: if is_confirmed {
-                draft.get_next_number(&producer)
+                draft.get_unused_number(&producer)
             } else {
                 Comparison::UNCONFIRMED_NUMBER
             },
@@ -219,6 +250,7 @@ impl Session {
     fn finish_prefix(&mut self, old_size_bytes: usize) {
         self.queued_bytes -= old_size_bytes - self.queue[0].size_bytes();
         self.queue.pop_front_if(|submission| submission.message_count() == 0);
+        self.probe_wait_start.take_if(|_| self.queue.is_empty());
         (self.dependency_wait_start, self.token_wait_start, self.capacity_wait_start) =
             (None, None, None);
     }
@@ -231,7 +263,7 @@ impl Session {
     ) -> Pause {
         let Self { in_flight_count, missing_token, .. } = *self;
         *self = Self { mode: Mode::Refused, in_flight_count, missing_token, ..Self::default() };
-        let next_number = draft.get_next_number(&producer);
+        let next_number = draft.get_unused_number(&producer);
         Pause::Event(SessionEvent::Refused(Refusal { first_number, next_number, reason }))
     }
 }

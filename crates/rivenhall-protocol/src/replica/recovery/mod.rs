@@ -3,7 +3,6 @@
 
 mod adoption;
 mod announcers;
-mod conflicts;
 mod coverage;
 mod exchange;
 mod settlement;
@@ -14,7 +13,6 @@ use std::time::Duration;
 
 use self::adoption::Adoption;
 use self::announcers::Announcers;
-use self::conflicts::ConflictClaims;
 use self::exchange::Exchange;
 pub(super) use self::exchange::{ANNOUNCEMENT_INTERVAL, send_announcement};
 use self::settlement::Settlement;
@@ -64,7 +62,6 @@ pub(super) struct Recovery {
     exchange: Exchange,
     announcers: Announcers,
     settlement: Settlement,
-    conflict_claims: ConflictClaims,
     /// What each peer has released during its last recovery, or before its absence.
     peer_releases: BTreeMap<NodeId, Arc<ReleaseProof>>,
 }
@@ -78,7 +75,6 @@ impl Recovery {
             exchange: Exchange::default(),
             announcers: Announcers::default(),
             settlement: Settlement::default(),
-            conflict_claims: ConflictClaims::default(),
             peer_releases: BTreeMap::new(),
         }
     }
@@ -199,10 +195,6 @@ impl Recovery {
             }
             RecoveryMessage::Request { nonce } => {
                 exchange::send_response(peer, nonce, tally, state, outbox);
-                conflicts::send_counts(peer, state, outbox);
-            }
-            RecoveryMessage::Conflicts(counts) => {
-                self.conflict_claims.insert_counts(peer, &counts, state);
             }
             RecoveryMessage::Response { nonce, statements } => {
                 self.handle_statements(now, peer, &statements, state, outbox);
@@ -330,7 +322,6 @@ impl Recovery {
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) -> Option<SignedAnnouncement> {
-        self.conflict_claims.adopt_counts(state, outbox);
         // B7: one of the two headers is a statement that the log lacks.
         if matches!(self.mode, Mode::Checking(_))
             && state

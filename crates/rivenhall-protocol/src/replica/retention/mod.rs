@@ -31,7 +31,7 @@ use crate::types::consumer::{CommitId, ConsumerName, ReleaseBlocker};
 use crate::types::ids::NodeId;
 use crate::types::maintenance::{Holder, MaintenanceReport, MaintenanceRequest, RetentionStatus};
 use crate::types::output::Output;
-use crate::types::warning::{LimitKind, LimitUsage};
+use crate::types::warning::LimitUsage;
 
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// While space is short, the delay from a holder's release to the deletion.
@@ -173,7 +173,6 @@ impl Retention {
             quorum_delivered: self.peer_progress.quorum_delivered.clone(),
             correctable: self.peer_progress.correctable.clone(),
             restored_ranges: fetcher.ranges.restoration.take_ranges(),
-            horizon: state.list_horizon_heights(),
             uncertified_batch: state.list_uncertified_own_indexes().next(),
             pinned: pinned.collect(),
             unlogged_cursors: self.unlogged.start_save(),
@@ -206,22 +205,11 @@ impl Retention {
             && space.is_low(state)
     }
 
-    /// D4: no deletion frees needed digests, so a node stops adding to them before they fill every
-    /// disk. Acks ignore this limit: recovery relies on all honest nodes acking the same batches.
-    pub(super) fn find_digest_limit(&self, state: &DurableState) -> Option<LimitUsage> {
-        let (chain, kind) = (state.node(), LimitKind::DigestBytes);
-        let (count, limit) = self.report.find_digest_excess(chain)?;
-        Some(LimitUsage { chain, kind, count, limit, holder: state.find_holder(chain, kind) })
-    }
-
-    /// D4, O5: the siblings that keep this node's chain near one of its limits.
-    pub(super) fn list_holding_siblings(&self, peers: &Peers, state: &DurableState) -> Vec<NodeId> {
-        let limits = state.list_limit_usage(state.node(), LimitUsage::WARNING_PERCENT);
-        // A running sibling expires producers by its own clock, which may do so minutes later.
-        let find_holder = |usage: LimitUsage| {
-            usage.holder.filter(|&it| usage.kind != LimitKind::Producers || !peers[it].is_connected)
-        };
-        limits.chain(self.find_digest_limit(state)).filter_map(find_holder).collect()
+    /// D4, O5: the disconnected sibling that keeps this node's chain near its limit of producers. A
+    /// running one expires producers by its own clock, which may do so minutes later.
+    pub(super) fn find_holding_sibling(peers: &Peers, state: &DurableState) -> Option<NodeId> {
+        let usage = state.find_limit_usage(state.node(), LimitUsage::WARNING_PERCENT)?;
+        usage.holder.filter(|&sibling| !peers[sibling].is_connected)
     }
 
     /// Who keeps a full node from freeing space. While there is space, whoever is seconds behind.

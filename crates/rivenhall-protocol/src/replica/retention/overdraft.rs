@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use crate::replica::broadcast::tally::{Tally, select_height};
 use crate::state::DurableState;
+use crate::state::owners::list_created_producers;
 use crate::types::batch::VerifiedBatch;
 use crate::types::ids::{Height, NodeId};
 
@@ -62,12 +63,12 @@ impl ProducerOverdraft {
     }
 }
 
-/// An upper bound of the new producers of `batch`, or 0 if it is exempt: a certified batch is
+/// The new producers of `batch`, or 0 if it is exempt: a certified batch is
 /// delivered whatever it adds, and a recovery needs whatever a peer has acked (S4).
 fn count_limited_producers(batch: &VerifiedBatch, state: &DurableState) -> usize {
     let header = batch.header();
     if state.is_recovering() || header.height <= state.get_chain(header.sender).certified_height() {
         return 0;
     }
-    batch.summary.runs.chunks(1).filter(|run| state.has_new_producer(header.sender, run)).count()
+    list_created_producers(&batch.summary.runs).count()
 }

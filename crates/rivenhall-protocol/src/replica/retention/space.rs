@@ -16,7 +16,6 @@ use super::overdraft::ProducerOverdraft;
 use super::shares::{ChainAllowance, RESERVE_DIVISOR};
 use crate::membership::committee::Committee;
 use crate::membership::limits::Limits;
-use crate::replica::snapshots::delivery_order::{DeliveryLimit, UnsentBatchOrder};
 use crate::state::DurableState;
 use crate::types::batch::VerifiedBatch;
 use crate::types::ids::{Height, NodeId};
@@ -51,12 +50,6 @@ const PENDING_QUOTA: u64 = 8;
 const SUPERSEDED_QUOTA: u64 = 18;
 /// The part of a budget that fits both in [`SUPERSEDED_QUOTA`] and in what a node acks of a firm (G6).
 const WINDOW_QUOTA: u64 = 15;
-/// D4: the digests of deleted batches, for all chains together.
-const DIGEST_QUOTA: u64 = 6;
-/// This much more is split into equal shares, so that one firm's silent node does not stop another.
-const DIGEST_RESERVE: u64 = 2;
-/// A sender stops at [`DIGEST_QUOTA`]. Its peers stop acking at this one, in case it lies.
-const PEER_DIGEST_QUOTA: u64 = 10;
 /// D4: producers outlive their messages too. Each chain has an equal part of this, and peers allow twice that.
 const PRODUCER_QUOTA: u64 = 4;
 /// Both copies of the checkpoint and of the base, and the reserve for two checkpoints.
@@ -143,24 +136,6 @@ impl MaintenanceReport {
         DiskUsage { free_bytes, ..self.disk }.get_bytes_above(PUBLISH_LIMIT)
     }
 
-    /// D4: the size of the digests of `chain` and its sender's limit, if it exceeds that.
-    pub(crate) fn find_digest_excess(&self, chain: NodeId) -> Option<(u64, u64)> {
-        let mut limits = self.list_digest_limits(DIGEST_QUOTA, DIGEST_RESERVE);
-        limits.nth(chain.index()).filter(|(size_bytes, limit_bytes)| size_bytes > limit_bytes)
-    }
-
-    /// By chain, the size of its digests, and the larger of its share of `reserve` and what the
-    /// other chains leave of `quota`.
-    fn list_digest_limits(&self, quota: u64, reserve: u64) -> impl Iterator<Item = (u64, u64)> {
-        let unit_bytes = self.disk.get_unit_bytes();
-        list_limits(&self.digest_bytes, unit_bytes * quota, unit_bytes * reserve)
-    }
-}
-
-/// Each chain's size, and the larger of its share of `reserve` and what the others leave of `quota`.
-fn list_limits(sizes: &[u64], quota: u64, reserve: u64) -> impl Iterator<Item = (u64, u64)> {
-    let (total, share) = (sizes.iter().sum::<u64>(), reserve / sizes.len().max(1) as u64);
-    sizes.iter().map(move |&size| (size, quota.saturating_sub(total - size).max(share)))
 }
 
 /// D4: how many producers a sender's chain may have on a disk of `capacity_bytes`. A signed batch cannot
@@ -177,8 +152,6 @@ pub(crate) struct DiskSpace {
     usage: DiskUsage,
     /// The records after the maintenance request that is outstanding or was answered last.
     unmeasured_bytes: u64,
-    /// D4: the chains whose digests exceed what this node acks.
-    digest_limited_chains: Vec<NodeId>,
     /// D4: the chains of which this node acks no new producer, other than as an overdraft.
     pub(super) producer_limited_chains: BTreeMap<NodeId, ProducerOverdraft>,
     /// G6: by chain. Empty before the first measurement.
@@ -187,10 +160,6 @@ pub(crate) struct DiskSpace {
     pub(super) settling_heights: BTreeMap<NodeId, Height>,
     /// G6: the measured space beyond the reserve.
     unreserved_bytes: u64,
-    /// G7: what a recovery may deliver without filling the disk ahead of a consumer's cursor.
-    pub(crate) delivery_limit: DeliveryLimit,
-    /// G7: the same for this node's own batches after a restart.
-    pub(crate) unsent_batch_order: UnsentBatchOrder,
     /// The file system has refused a write.
     pub(crate) is_write_blocked: bool,
 }
@@ -203,13 +172,10 @@ impl DiskSpace {
         Self {
             usage,
             unmeasured_bytes: 0,
-            digest_limited_chains: Vec::new(),
             producer_limited_chains: BTreeMap::new(),
             allowances: Vec::new(),
             settling_heights: BTreeMap::new(),
             unreserved_bytes: 0,
-            delivery_limit: DeliveryLimit::Unknown,
-            unsent_batch_order: UnsentBatchOrder::Unknown,
             is_write_blocked: false,
         }
     }
@@ -233,11 +199,6 @@ impl DiskSpace {
         self.usage = DiskUsage { free_bytes, ..report.disk };
         let reserve_bytes = report.disk.get_holdable_bytes() / RESERVE_DIVISOR;
         self.unreserved_bytes = report.get_remaining_bytes().saturating_sub(reserve_bytes);
-        let limits = report.list_digest_limits(PEER_DIGEST_QUOTA, 2 * DIGEST_RESERVE);
-        self.digest_limited_chains = (limits.zip(0..))
-            .filter(|((size_bytes, limit_bytes), _)| size_bytes > limit_bytes)
-            .map(|(_, chain)| NodeId(chain))
-            .collect();
     }
 
     /// D4: keeps one firm's producers from filling the disk for all firms.
@@ -319,8 +280,7 @@ impl DiskSpace {
         // Exempt from the quota, so that batches that wait for this one cannot keep it out.
         let is_deliverable = is_next_delivery_missing(header.sender, state) && !is_early;
         let is_draining = is_deliverable || header.message_count == 0;
-        let is_within_limits = (is_draining || self.can_add_digests(header.sender, state))
-            && self.can_add_producers(batch, state)
+        let is_within_limits = self.can_add_producers(batch, state)
             && (self.allowances.get(header.sender.index()))
                 .is_none_or(|it| it.admits_batch(header, state));
         let is_awaited = || {
@@ -368,11 +328,6 @@ impl DiskSpace {
             return self.get_batch_capacity(DRAIN_LIMIT, state) > 0;
         }
         self.get_bytes_above(PROOF_LIMIT) > 0
-    }
-
-    /// S4: a recovery needs whatever a peer has acked, which is at most a window more.
-    fn can_add_digests(&self, sender: NodeId, state: &DurableState) -> bool {
-        !self.digest_limited_chains.contains(&sender) || state.is_recovering()
     }
 
     fn can_add_producers(&self, batch: &VerifiedBatch, state: &DurableState) -> bool {

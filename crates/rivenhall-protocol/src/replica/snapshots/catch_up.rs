@@ -6,7 +6,7 @@ use crate::types::chain_vector::Position;
 
 /// The progress towards a fixed target, which a liar cannot feign by extending its chain.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct CatchUp {
+pub(super) struct CatchUp {
     target: Position,
     reached: Position,
     /// A sum of ticks, so that a pause, a partition or a full disk is not blamed on the peers' data.

@@ -8,7 +8,6 @@
 
 mod attester;
 mod catch_up;
-pub(super) mod delivery_order;
 mod selection;
 mod stability;
 mod transfer;
@@ -251,7 +250,6 @@ impl Snapshots {
             self.adopt_released_by_all(None, state);
             self.is_release_lost &= self.selection.count_offers() <= 2 * committee.max_faulty();
         }
-        outbox.space.delivery_limit = self.selection.select_delivery_limit(&self.target, state);
         let is_disk_full = outbox.space.is_low(state);
         self.selection.update_catch_up(self.tick_interval, is_disk_full, &self.target, state);
         if is_polling {
@@ -259,7 +257,6 @@ impl Snapshots {
         } else {
             self.selection.clear_offers();
         }
-        outbox.space.unsent_batch_order.handle_tick(self.tick_interval, &self.target, state);
         let position = self.selection.select_position(&self.target, view);
         self.update_transfer(now, position, &delivered, state);
 
@@ -282,7 +279,7 @@ impl Snapshots {
     /// answers would keep a large committee lagging (see `journal/scale-collapse.md`).
     fn poll_peers(&mut self, View { peers, state, .. }: View, outbox: &mut Outbox) {
         let factor = 2_usize.saturating_pow(self.selection.get_stalled_tick_count());
-        // G7: a recovering node needs the offers of a quorum before it delivers.
+        // G1: a recovering node needs the offers of `2f + 1` peers.
         let count =
             if self.is_release_lost { usize::MAX } else { factor.saturating_mul(MIN_POLL_COUNT) };
         let mut connected = Vec::from_iter(peers.connected_ids());

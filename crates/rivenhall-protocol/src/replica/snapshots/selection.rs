@@ -22,7 +22,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::catch_up::CatchUp;
-use super::delivery_order::DeliveryLimit;
 use super::stability::MemberReleases;
 use crate::membership::committee::Committee;
 use crate::replica::view::View;
@@ -39,7 +38,7 @@ const OFFER_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long they get to attest a chunk. It is far above the time for building one.
 const ATTESTATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long catch-up (R5) gets to deliver a batch. It is far above the time for one range.
-pub(super) const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long `--rejoin` tries the `f + 1` earliest floors, before it assumes a liar among them.
 const EARLIEST_POSITION_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -61,8 +60,6 @@ pub(super) struct Selection {
     /// Since when the node has needed a snapshot, without a chunk or another peer's first offer.
     blocked_since: Option<Duration>,
     catch_up: CatchUp,
-    /// G7: whether `q - 1` peers have sent offers since the start.
-    is_release_known: bool,
 }
 
 impl Selection {
@@ -152,27 +149,6 @@ impl Selection {
 
     pub(super) fn may_skip_unreleased(&self, delivered: &Position) -> bool {
         self.is_rejoining && self.get_failure_duration(delivered).is_some()
-    }
-
-    /// G7. A `--rejoin` may skip whatever is not delivered in time, so it has no limit.
-    pub(super) fn select_delivery_limit(
-        &mut self,
-        target: &Position,
-        state: &DurableState,
-    ) -> DeliveryLimit {
-        self.is_release_known |= self.offers.len() + 1 >= state.committee().quorum();
-        if self.is_rejoining || !DeliveryLimit::is_needed(state) {
-            return DeliveryLimit::Unlimited;
-        }
-        if !self.is_release_known {
-            // This wait is no failure of catch-up.
-            self.catch_up.stall_duration = Duration::ZERO;
-            DeliveryLimit::Unknown
-        } else if self.catch_up.stall_duration < CATCH_UP_TIMEOUT {
-            DeliveryLimit::from_release(&self.signed_release, target, state)
-        } else {
-            DeliveryLimit::Unlimited
-        }
     }
 
     /// The position of the snapshot that this node needs, if it needs one and may take it. An

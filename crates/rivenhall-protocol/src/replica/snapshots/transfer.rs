@@ -176,7 +176,7 @@ impl Transfer {
                     self.chunk.position = position;
                     return Ok(());
                 }
-                self.snapshot = Some(Snapshot { headers, producers: Vec::new() });
+                self.snapshot = Some(Snapshot { headers, ..Snapshot::new(committee) });
                 self.chunk.part = SnapshotPart::Producers { offset: 0 };
             }
             SnapshotPart::Producers { offset } => {
@@ -185,7 +185,7 @@ impl Transfer {
                 if body.len() < committee.limits().max_batch_bytes
                     && let Some(snapshot) = &mut self.snapshot
                 {
-                    snapshot.producers = codec::decode(&std::mem::take(&mut self.producer_bytes))?;
+                    (snapshot.producers, snapshot.owners) = codec::decode(&std::mem::take(&mut self.producer_bytes))?;
                     let after =
                         snapshot.headers.get_horizon(committee).union(&state.get_position());
                     self.chunk.part = SnapshotPart::Outlines { after };

@@ -172,7 +172,7 @@ fn create_fields(chain: NodeId, state: &DurableState) -> HeaderFields {
     let (parent, dependencies) = (state.get_chain(chain), state.delivered_position().clone());
     let mut fields =
         HeaderFields::new_child(state.committee(), chain, parent.stored_header(), dependencies);
-    // D4: a handover releases what the silent node's empty batch would have.
+    // O9: a handover expires the producers that the silent node's next batch would have.
     let expiry_unix_ms = match parent.evidence {
         Some(_) => HeaderFields::CLOSING_EXPIRY_UNIX_MS,
         None => state.local_expiry_unix_ms(),

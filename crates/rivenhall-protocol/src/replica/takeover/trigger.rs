@@ -24,8 +24,8 @@ pub(crate) struct Demand<'a> {
     pub(crate) now: Duration,
     /// O3: the siblings that own a token which a session needs.
     pub(crate) awaited_owners: BTreeSet<NodeId>,
-    /// D4: the siblings whose chains keep too many fingerprints or producers alive.
-    pub(crate) holders: Vec<NodeId>,
+    /// D4: the sibling whose chain keeps too many expired producers alive.
+    pub(crate) holder: Option<NodeId>,
     /// C1
     pub(crate) is_current: bool,
     pub(in crate::replica) peers: &'a Peers,
@@ -42,7 +42,7 @@ enum Cause {
     Fork,
     /// The chain owns a requested token, and nothing of its node has arrived since this time.
     Silence(Duration),
-    /// The chain is still at this height, and holds the firm's state.
+    /// The chain is still at this height, and keeps the firm's expired producers alive.
     Holding(u64),
 }
 
@@ -52,7 +52,6 @@ impl Cause {
             Self::Reopening => Duration::ZERO,
             Self::Fork | Self::Silence(_) => Duration::from_millis(500),
             Self::Overdue(_) => Duration::from_secs(2),
-            // A running sibling sends an empty batch within 1 s.
             Self::Holding(_) => Duration::from_secs(5),
         }
     }
@@ -99,7 +98,8 @@ impl Trigger {
             && match cause {
                 // More time cannot help a dead node.
                 Cause::Overdue(it) => demand.peers[it.get_writer().unwrap_or(chain)].is_connected,
-                // A dead node needs a handover for each release. Only the first interrupts anybody.
+                Cause::Silence(_) => demand.peers[chain].is_connected,
+                // A dead node needs a handover for each expiry. Only the first interrupts anybody.
                 Cause::Holding(_) => !state.get_chain(chain).is_handed_over(),
                 _ => true,
             };
@@ -156,6 +156,6 @@ fn find_cause(node: NodeId, demand: &Demand, state: &DurableState) -> Option<Cau
     } else if demand.awaited_owners.contains(&node) {
         Some(Cause::Silence(demand.peers.get_last_received_time(node)))
     } else {
-        demand.holders.contains(&node).then(|| Cause::Holding(chain.delivered_height().0))
+        (demand.holder == Some(node)).then(|| Cause::Holding(chain.delivered_height().0))
     }
 }

@@ -1,0 +1,168 @@
+//! O9: the owners of all firms' tokens at one position. A firm with one node needs none.
+//!
+//! Concurrent batches commute, so the owners are a function of the position, which nodes attest (G5).
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::owner_table::{Assignment, OwnerTable};
+use crate::membership::committee::Committee;
+use crate::types::chain_vector::Position;
+use crate::types::header::Header;
+use crate::types::ids::{Height, NodeId};
+use crate::types::names::ProducerKey;
+use crate::types::outline::History;
+use crate::types::summary::ProducerRun;
+use crate::types::token::{Token, TokenTransfers};
+
+/// By chain and height, the producers that each batch with messages creates.
+pub(crate) type Creations = BTreeMap<(NodeId, Height), Vec<ProducerKey>>;
+
+/// O1: the producers whose number 1 is in `runs`.
+pub(crate) fn list_created_producers(runs: &[ProducerRun]) -> impl Iterator<Item = ProducerKey> {
+    runs.iter().filter(|run| run.first_number == 1).map(|run| run.producer)
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owners {
+    /// The batches up to these heights are from an earlier release, and change no owner.
+    cut: Position,
+    /// By the first node of each firm with siblings.
+    tables: BTreeMap<NodeId, OwnerTable>,
+}
+
+impl Owners {
+    /// The owners before a new cluster's first batch.
+    pub fn new(committee: &Committee) -> Self {
+        Self::from_cut(committee, Position::zeroed(committee.size()), &[])
+    }
+
+    /// The owners at `cut`. A firm's namespace and existing producers belong to its node among
+    /// `first_owners`, or else to its first node.
+    pub fn from_cut(committee: &Committee, cut: Position, first_owners: &[NodeId]) -> Self {
+        let create_entry = |firm: &[NodeId]| {
+            let first_owner = firm.iter().find(|node| first_owners.contains(node));
+            (firm[0], OwnerTable::new(firm, *first_owner.unwrap_or(&firm[0])))
+        };
+        Self { cut, tables: list_firms_with_siblings(committee).map(create_entry).collect() }
+    }
+
+    pub fn cut(&self) -> &Position {
+        &self.cut
+    }
+
+    pub(crate) fn is_well_formed(&self, committee: &Committee) -> bool {
+        list_firms_with_siblings(committee)
+            .all(|firm| self.get_table(firm).is_some_and(|table| table.is_well_formed(firm)))
+    }
+
+    pub(crate) fn get_table(&self, firm: &[NodeId]) -> Option<&OwnerTable> {
+        self.tables.get(&firm[0])
+    }
+
+    pub(crate) fn get_table_mut(&mut self, firm: &[NodeId]) -> Option<&mut OwnerTable> {
+        self.tables.get_mut(&firm[0])
+    }
+
+    /// O1: applies a batch of `chain` at `height`.
+    pub(crate) fn create_producers(
+        &mut self,
+        firm: &[NodeId],
+        (chain, height): (NodeId, Height),
+        producers: impl IntoIterator<Item = ProducerKey>,
+    ) {
+        if height > self.cut[chain]
+            && let Some(table) = self.get_table_mut(firm)
+        {
+            for producer in producers {
+                table.assign_token(Token::Producer(producer), Assignment::new_initial(chain));
+            }
+        }
+    }
+
+    /// O3, O5: applies a batch without messages, after its dependencies within `firm`.
+    pub(crate) fn move_tokens(
+        &mut self,
+        firm: &[NodeId],
+        header: &Header,
+        transfers: &TokenTransfers,
+    ) {
+        let source = (header.sender, header.height);
+        if header.height > self.cut[header.sender]
+            && let Some(table) = self.get_table_mut(firm)
+        {
+            transfers.iter().for_each(|(&token, &to)| table.transfer_token(token, source, to));
+            if header.is_handover() {
+                table.hand_over(source, &header.dependencies, header.signer(), firm);
+            }
+        }
+    }
+
+    /// Adds the effects of the batches that `other` reflects. These owners reflect `position`.
+    pub(crate) fn merge(&mut self, position: &Position, other: &Self) {
+        self.cut.raise_to(&other.cut);
+        for (&first_node, table) in &other.tables {
+            self.tables.entry(first_node).or_default().merge(position, table);
+        }
+    }
+
+    /// Applies the batches above `start` and up to `end`, in causal order. Returns the position
+    /// that it has reached, which is lower if a transfer or handover depends on a batch beyond `end`.
+    pub(crate) fn replay_batches<H: History>(
+        &mut self,
+        (start, end): (&Position, &Position),
+        creations: &Creations,
+        committee: &Committee,
+        history: &H,
+    ) -> Result<Position, H::Error> {
+        let mut reached = start.union(end);
+        for firm in list_firms_with_siblings(committee) {
+            for &chain in firm {
+                reached[chain] = start[chain].max(self.cut[chain].min(end[chain]));
+            }
+            let mut has_moved = true;
+            while std::mem::take(&mut has_moved) {
+                for &chain in firm {
+                    while reached[chain] < end[chain]
+                        && self.replay_next(firm, chain, &reached, creations, history)?
+                    {
+                        (reached[chain], has_moved) = (reached[chain].next(), true);
+                    }
+                }
+            }
+        }
+        Ok(reached)
+    }
+
+    /// Applies the batch of `chain` that follows `reached`, unless it must wait for a sibling's.
+    fn replay_next<H: History>(
+        &mut self,
+        firm: &[NodeId],
+        chain: NodeId,
+        reached: &Position,
+        creations: &Creations,
+        history: &H,
+    ) -> Result<bool, H::Error> {
+        let height = reached[chain].next();
+        if let Some(producers) = creations.get(&(chain, height)) {
+            self.create_producers(firm, (chain, height), producers.iter().copied());
+            return Ok(true);
+        }
+        let header = history.load_signed_header(chain, height)?;
+        if !header.is_control() && !header.is_handover() {
+            return Ok(true);
+        }
+        if firm.iter().any(|&sibling| header.dependencies[sibling] > reached[sibling]) {
+            return Ok(false);
+        }
+        let transfers = header.is_control().then(|| history.load_transfers(chain, height));
+        self.move_tokens(firm, &header, &transfers.transpose()?.unwrap_or_default());
+        Ok(true)
+    }
+}
+
+pub(crate) fn list_firms_with_siblings(committee: &Committee) -> impl Iterator<Item = &[NodeId]> {
+    let firms = committee.node_ids().map(|node| (node, committee.get_firm_of(node)));
+    firms.filter(|(node, firm)| firm.len() > 1 && firm[0] == *node).map(|(_, firm)| firm)
+}
