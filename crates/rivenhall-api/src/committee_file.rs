@@ -15,11 +15,13 @@ use crate::tls::parse_certificates;
 /// A rotation needs two. Each can cost a signature check in every handshake with that firm.
 const MAX_AUTHORITY_COUNT: usize = 8;
 
-/// The contents of `committee.toml`. The committee digest covers the limits and each node's firm
-/// and key. Addresses, regions and certificates can change without it (B6).
+/// The contents of `committee.toml`. The committee digest covers the format, the limits and each node's
+/// firm and key. Addresses, regions and certificates can change without it (B6).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CommitteeFile {
+    /// [`Committee::FORMAT`], or `None` if a release without producer ownership has created the file.
+    pub format: Option<u32>,
     #[serde(default)]
     pub limits: Limits,
     pub firms: Vec<FirmEntry>,
@@ -56,6 +58,11 @@ impl NodeEntry {
 
 #[derive(Debug, thiserror::Error)]
 pub enum CommitteeFileError {
+    #[error(
+        "format = {0} is unknown to this release, which writes {expected}; upgrade this program",
+        expected = Committee::FORMAT
+    )]
+    UnknownFormat(u32),
     #[error("two [[nodes]] entries have id = {0}; give each node its own ID")]
     DuplicateNodeId(NodeId),
     #[error("expected a [[nodes]] entry with id = {0}; number the nodes from 0 without gaps")]
@@ -115,7 +122,12 @@ impl CommitteeFile {
             .nodes
             .iter()
             .map(|node| Member { firm: node.firm.clone(), public_key: node.public_key });
-        Ok(Committee::new(members.collect(), self.limits.clone())?)
+        let (members, limits) = (members.collect(), self.limits.clone());
+        match self.format {
+            Some(Committee::FORMAT) => Ok(Committee::new(members, limits)?),
+            Some(format) => Err(CommitteeFileError::UnknownFormat(format)),
+            None => Ok(Committee::new_legacy(members, limits)?),
+        }
     }
 
     pub fn get_node(&self, node: NodeId) -> Option<&NodeEntry> {

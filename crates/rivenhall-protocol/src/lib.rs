@@ -46,7 +46,7 @@ pub use types::damage::{BatchId, DamageStatus, Patch, Refetched};
 pub use types::equivocation_proof::{EquivocationProof, EvidenceError};
 pub use types::error::{InvalidInput, PeerFault};
 pub use types::expiry_clock::ExpiryClock;
-pub use types::header::{Evidence, Header, HeaderFields, SignedHeader, Tip};
+pub use types::header::{BatchKind, Evidence, Header, HeaderFields, SignedHeader, Tip};
 pub use types::ids::{Height, Incarnation, LogIndex, MessageId, NodeId, Sequence};
 pub use types::incarnation::{Announcement, IncarnationView, SignedAnnouncement};
 pub use types::maintenance::{

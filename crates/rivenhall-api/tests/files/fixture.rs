@@ -32,6 +32,7 @@ impl Fixture {
             (0..2).map(|id| NodeEndpoint { node: NodeId(id), address: format!("[::1]:800{id}") });
         let fixture = Self {
             committee: CommitteeFile {
+                format: Some(rivenhall_protocol::Committee::FORMAT),
                 limits: Limits::default(),
                 firms: firms.collect(),
                 nodes: nodes.collect(),

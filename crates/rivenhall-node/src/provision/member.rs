@@ -62,7 +62,8 @@ pub struct AssembledCommittee {
 impl AssembledCommittee {
     /// The result does not depend on the order of `member_paths`.
     pub fn new(member_paths: &[impl AsRef<Path>], limits: Limits) -> Result<Self> {
-        let mut file = CommitteeFile { limits, firms: Vec::new(), nodes: Vec::new() };
+        let format = Some(Committee::FORMAT);
+        let mut file = CommitteeFile { format, limits, firms: Vec::new(), nodes: Vec::new() };
         let mut paths_by_node = BTreeMap::new();
         for path in member_paths.iter().map(AsRef::as_ref) {
             let MemberFile { firm, nodes } = MemberFile::load(path)?;

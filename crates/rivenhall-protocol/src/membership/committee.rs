@@ -51,6 +51,7 @@ pub struct Committee {
     epoch: u64,
     digest: Digest,
     genesis_digest: Digest,
+    has_legacy_history: bool,
 }
 
 impl Committee {
@@ -59,8 +60,18 @@ impl Committee {
     /// S5: each interrupted recovery leaves an opening, and only the last can be certified.
     pub(crate) const MAX_OPENING_COUNT: usize = 8;
 
+    /// The `format` of a new committee, whose chains have no legacy batch (U1).
+    pub const FORMAT: u32 = 3;
+
     /// Creates the committee of epoch 0. A member's index is its [`NodeId`].
     pub fn new(members: Vec<Member>, limits: Limits) -> Result<Self, CommitteeError> {
+        let committee = Self::new_legacy(members, limits)?;
+        let digest = Domain::COMMITTEE.hash(&codec::encode(&(committee.digest, Self::FORMAT)));
+        Ok(Self { digest, genesis_digest: digest, has_legacy_history: false, ..committee })
+    }
+
+    /// U1: like [`Self::new`], for a committee that a release without tokens may have run.
+    pub fn new_legacy(members: Vec<Member>, limits: Limits) -> Result<Self, CommitteeError> {
         if !(Self::MIN_SIZE..=Self::MAX_SIZE).contains(&members.len()) {
             return Err(CommitteeError::Size(members.len()));
         }
@@ -91,7 +102,13 @@ impl Committee {
             epoch: 0,
             digest,
             genesis_digest: digest,
+            has_legacy_history: true,
         })
+    }
+
+    /// U1: whether its chains may start with legacy batches.
+    pub fn has_legacy_history(&self) -> bool {
+        self.has_legacy_history
     }
 
     pub fn size(&self) -> usize {

@@ -61,7 +61,7 @@ impl Batch {
                 opening,
                 token_changes: None,
             });
-        } else if header.is_control {
+        } else if header.is_control() {
             let token_changes = Some(Arc::new(TokenChanges::decode(&self, committee)?));
             let (summary, fingerprints, opening) = Default::default();
             return Ok(VerifiedBatch {

@@ -34,19 +34,37 @@ pub struct HeaderFields {
     pub producer_expiry_unix_ms: u64,
     /// For each chain, the height that is delivered before this batch.
     pub dependencies: Position,
-    /// O3: whether the body is [`TokenChanges`](crate::TokenChanges). It is encoded only if set, so
-    /// earlier releases' headers keep their digests.
-    #[serde(
-        skip_serializing_if = "std::ops::Not::not",
-        deserialize_with = "deserialize_trailing_flag"
-    )]
-    pub is_control: bool,
+    /// It is the last field, so that a legacy header can omit it and keep its digest.
+    #[serde(skip_serializing_if = "BatchKind::is_legacy", deserialize_with = "deserialize_kind")]
+    pub kind: BatchKind,
 }
 
-fn deserialize_trailing_flag<'de, D: serde::Deserializer<'de>>(
-    deserializer: D,
-) -> Result<bool, D::Error> {
-    Ok(bool::deserialize(deserializer).unwrap_or(false))
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BatchKind {
+    /// Messages, an empty body or an opening.
+    Regular,
+    /// O3: the body is [`TokenChanges`](crate::TokenChanges).
+    Control,
+    /// U1: like `Regular`, in the format of the releases without tokens. It has no encoding, and no
+    /// honest node signs it any more.
+    #[serde(skip)]
+    Legacy,
+}
+
+impl BatchKind {
+    fn is_legacy(&self) -> bool {
+        *self == Self::Legacy
+    }
+}
+
+fn deserialize_kind<'de, D: serde::Deserializer<'de>>(input: D) -> Result<BatchKind, D::Error> {
+    // Postcard cannot peek, and reading one byte fails only at the end of the header.
+    match u8::deserialize(input) {
+        Ok(0) => Ok(BatchKind::Regular),
+        Ok(1) => Ok(BatchKind::Control),
+        Ok(_) => Err(serde::de::Error::custom("unknown batch kind")),
+        Err(_) => Ok(BatchKind::Legacy),
+    }
 }
 
 impl Hashable for HeaderFields {
@@ -90,13 +108,28 @@ impl HeaderFields {
             range,
             producer_expiry_unix_ms: get_producer_expiry(parent),
             dependencies,
-            is_control: false,
+            kind: BatchKind::Regular,
         }
     }
 
     /// S5: whether the body is an [`Opening`](crate::Opening).
     pub fn is_opening(&self) -> bool {
-        self.message_count == 0 && self.body_bytes > 0 && !self.is_control
+        self.message_count == 0 && self.body_bytes > 0 && !self.is_control()
+    }
+
+    /// O3
+    pub fn is_control(&self) -> bool {
+        self.kind == BatchKind::Control
+    }
+
+    /// U1: whether the batch uses its numbers without tokens, so that it may hold copies (D3).
+    pub fn is_legacy(&self) -> bool {
+        self.kind.is_legacy()
+    }
+
+    /// U1: whether a legacy message can follow this batch in its chain.
+    pub fn precedes_cut(&self) -> bool {
+        self.is_legacy() && !self.is_closing()
     }
 
     /// O4
@@ -136,7 +169,8 @@ impl HeaderFields {
         check(self.dependencies.chain_count() == committee.size(), "wrong dependency count")?;
         check(self.dependencies[self.sender] < self.height, "it depends on itself")?;
         check((1..u64::MAX / 2).contains(&self.first_sequence.0), "first_sequence out of range")?;
-        check(!self.is_control || self.message_count == 0, "a control batch has a message")?;
+        check(!self.is_control() || self.message_count == 0, "a control batch has a message")?;
+        check(!self.is_legacy() || committee.has_legacy_history(), "it has a legacy format")?;
         check(self.message_count as usize <= limits.max_batch_messages, "too many messages")?;
         let max_body_bytes =
             if self.is_opening() { committee.max_opening_bytes() } else { limits.max_batch_bytes };
@@ -158,6 +192,8 @@ impl HeaderFields {
         check(self.incarnation >= parent_tip.incarnation, "incarnation below the parent's")?;
         let is_new_incarnation = self.incarnation > parent_tip.incarnation;
         check(is_new_incarnation == self.is_opening(), "an incarnation needs exactly one opening")?;
+        let is_after_cut = parent.is_some_and(|parent| !parent.is_legacy());
+        check(!(is_after_cut && self.is_legacy()), "a legacy batch follows the chain's cut")?;
         let is_closed = parent.is_some_and(|parent| parent.is_closing());
         check(!is_closed || self.is_closing(), "only a closing batch can follow another")?;
         check(

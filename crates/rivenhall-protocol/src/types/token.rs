@@ -8,7 +8,7 @@ use crate::crypto::{Domain, SigningKey};
 use crate::membership::committee::Committee;
 use crate::types::batch::Batch;
 use crate::types::error::{PeerFault, ensure};
-use crate::types::header::{HeaderFields, SignedHeader};
+use crate::types::header::{BatchKind, HeaderFields, SignedHeader};
 use crate::types::ids::NodeId;
 use crate::types::names::ProducerKey;
 use crate::wire::codec;
@@ -51,7 +51,7 @@ impl TokenChanges {
     /// Fills in the `fields` that describe the body, and signs.
     pub fn sign(&self, mut fields: HeaderFields, committee: &Committee, key: &SigningKey) -> Batch {
         let body = codec::encode(self);
-        fields.is_control = true;
+        fields.kind = BatchKind::Control;
         fields.body_bytes = body.len() as u32;
         fields.body_digest = Domain::CONTROL.hash(&body);
         fields.range.is_last = fields.range.is_closed_by(fields.body_bytes, committee.limits());

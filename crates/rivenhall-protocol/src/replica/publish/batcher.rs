@@ -157,7 +157,7 @@ impl Batcher {
     pub(crate) fn handle_delivery(&mut self, delivery: &Delivery, state: &DurableState) {
         if let Some(batch) = state.get_chain(delivery.chain).get_pending(delivery.height) {
             let (header, runs) = (&batch.header, &batch.summary.runs);
-            if delivery.is_own_firm && (header.is_control || header.is_opening()) {
+            if delivery.is_own_firm && (header.is_control() || header.is_opening()) {
                 self.transfers.schedule_check();
                 let waiters = std::mem::take(&mut self.token_waiters);
                 self.wake_sessions(waiters);
