@@ -93,8 +93,6 @@ pub struct MemberReport {
     pub available: bool,
     pub blocker: Option<BlockerReport>,
     pub fault_counts: BTreeMap<String, u64>,
-    pub needed_digest_count: u64,
-    pub needed_digest_limit: u64,
     pub producer_count: u64,
     pub producer_limit: u64,
 }
@@ -143,8 +141,6 @@ impl StatusReport {
                     waiting_for: blocker.waiting_for,
                 }),
                 fault_counts: member.fault_counts.clone().into_iter().collect(),
-                needed_digest_count: member.needed_digests.unwrap_or_default().count,
-                needed_digest_limit: member.needed_digests.unwrap_or_default().limit,
                 producer_count: member.producers.unwrap_or_default().count,
                 producer_limit: member.producers.unwrap_or_default().limit,
             });

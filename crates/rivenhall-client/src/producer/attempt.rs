@@ -100,6 +100,7 @@ impl Attempt<'_> {
     async fn exchange_messages(&mut self, stream: PublishStream) -> Result<AttemptEnd, Error> {
         let PublishStream { connection: client, requests, mut responses } = stream;
         let start_time = Instant::now();
+        self.shared.window.lock().set_home_node(self.endpoint.node);
         let name = self.shared.window.lock().name().clone();
         let (mut refusal, mut unconfirmed) = (None, None);
         let Self { shared, connection, input, .. } = *self;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::{RngExt, rand_core::UnwrapErr, rngs::SysRng};
 use rivenhall_api::{encode_cursor, proto};
-use rivenhall_protocol::{Committee, Cursor, Digest, Message, MessageId, ProducerName};
+use rivenhall_protocol::{Committee, Cursor, Digest, Message, MessageId, NodeId, ProducerName};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::congestion::CongestionWindow;
@@ -360,6 +360,15 @@ impl Window {
             (self.first_sequence, self.unknown_below, self.uncompared_below) = (1, 0, 0);
         }
         is_unused
+    }
+
+    /// O1: moves a generated name that has no message yet into the namespace of `node`, which is
+    /// about to get its first one.
+    pub(super) fn set_home_node(&mut self, node: NodeId) {
+        let lowest_unused = self.first_sequence.max(self.unknown_below).max(self.uncompared_below);
+        if self.name_creation_time.is_some() && lowest_unused == 1 {
+            self.name = self.name.clone().with_home_node(node);
+        }
     }
 
     fn renew_name(&mut self, unix_time: Duration) {

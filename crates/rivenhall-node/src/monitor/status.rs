@@ -187,7 +187,6 @@ impl Monitor {
                 duration_s: round_to_seconds(*blocked_duration),
                 waiting_for: blocker.to_string(),
             }),
-            needed_digests: encode_usage(LimitKind::NeededDigests),
             producers: encode_usage(LimitKind::Producers),
         }
     }

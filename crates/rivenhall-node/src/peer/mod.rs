@@ -59,7 +59,6 @@ pub(crate) struct PeerInputs {
     pub(crate) messages: mpsc::Receiver<ReceivedMessage>,
 }
 
-
 /// A `Disconnected` separates any two `Connected` events of one peer.
 pub(crate) enum PeerEvent {
     Connected(NodeId, PeerSender),

@@ -315,7 +315,7 @@ impl Chain {
             header: batch.signed_header().clone(),
             index,
             summary: Arc::clone(&batch.summary),
-            fingerprints: if batch.header().is_released() {
+            fingerprints: if batch.header().is_legacy() {
                 Arc::clone(&batch.fingerprints)
             } else {
                 Arc::default()

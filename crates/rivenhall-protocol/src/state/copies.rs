@@ -21,15 +21,13 @@ pub(crate) fn compute_horizon<'a>(
     chain: NodeId,
     get_header: impl Fn(NodeId) -> Option<&'a Header>,
 ) -> Height {
-    let firm = committee.get_firm_of(chain);
-    let is_upgraded = firm.iter().filter_map(|&node| get_header(node)).any(|it| !it.is_released());
     let get_height = |&node: &NodeId| match get_header(node) {
         Some(header) if node == chain => header.height,
-        None if node == chain || !is_upgraded => Height(0),
-        Some(header) if !is_upgraded && !header.is_closing() => header.dependencies[chain],
+        None if node == chain || committee.has_legacy_history() => Height(0),
+        Some(header) if header.precedes_cut() => header.dependencies[chain],
         _ => Height(u64::MAX),
     };
-    firm.iter().map(get_height).min().unwrap_or_default()
+    committee.get_firm_of(chain).iter().map(get_height).min().unwrap_or_default()
 }
 
 /// A run of which `sibling`, another chain of the firm, has reached the numbers up to `last_number`.

@@ -53,9 +53,9 @@ pub(crate) struct OwnerTable {
 }
 
 impl OwnerTable {
-    /// O1: each node of `firm` owns its own namespace, and `first_owner` everything else.
-    pub(crate) fn new(firm: &[NodeId], first_owner: NodeId) -> Self {
-        let shared = [Token::ReleasedProducers, Token::FirmNamespace].map(|it| (it, first_owner));
+    /// O1: each node of `firm` owns its own namespace, and the first one everything else.
+    pub(crate) fn new(firm: &[NodeId]) -> Self {
+        let shared = [Token::LegacyProducers, Token::FirmNamespace].map(|it| (it, firm[0]));
         let namespaces = firm.iter().map(|&node| (Token::NodeNamespace(node), node));
         namespaces.chain(shared).map(|(it, owner)| (it, Assignment::new_initial(owner))).collect()
     }
@@ -199,7 +199,7 @@ mod tests {
     #[test]
     fn o9_table_matches_a_map_that_a_handover_scans() {
         let (mut random, firm) = (StdRng::seed_from_u64(1), [0, 1, 2].map(NodeId));
-        let mut table = OwnerTable::new(&firm, firm[0]);
+        let mut table = OwnerTable::new(&firm);
         let mut expected = BTreeMap::from_iter(table.iter());
         for step in 1..3000 {
             let [chain, recipient] = firm.sample_array(&mut random).unwrap();

@@ -26,30 +26,15 @@ pub(crate) fn list_created_producers(runs: &[ProducerRun]) -> impl Iterator<Item
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owners {
-    /// The batches up to these heights are from an earlier release, and change no owner.
-    cut: Position,
     /// By the first node of each firm with siblings.
     tables: BTreeMap<NodeId, OwnerTable>,
 }
 
 impl Owners {
-    /// The owners before a new cluster's first batch.
+    /// The owners before the first batch. Legacy batches (U1) do not change them.
     pub fn new(committee: &Committee) -> Self {
-        Self::from_cut(committee, Position::zeroed(committee.size()), &[])
-    }
-
-    /// The owners at `cut`. A firm's namespace and existing producers belong to its node among
-    /// `first_owners`, or else to its first node.
-    pub fn from_cut(committee: &Committee, cut: Position, first_owners: &[NodeId]) -> Self {
-        let create_entry = |firm: &[NodeId]| {
-            let first_owner = firm.iter().find(|node| first_owners.contains(node));
-            (firm[0], OwnerTable::new(firm, *first_owner.unwrap_or(&firm[0])))
-        };
-        Self { cut, tables: list_firms_with_siblings(committee).map(create_entry).collect() }
-    }
-
-    pub fn cut(&self) -> &Position {
-        &self.cut
+        let firms = list_firms_with_siblings(committee);
+        Self { tables: firms.map(|firm| (firm[0], OwnerTable::new(firm))).collect() }
     }
 
     pub(crate) fn is_well_formed(&self, committee: &Committee) -> bool {
@@ -65,16 +50,14 @@ impl Owners {
         self.tables.get_mut(&firm[0])
     }
 
-    /// O1: applies a batch of `chain` at `height`.
+    /// O1: applies a batch of `chain` with messages.
     pub(crate) fn create_producers(
         &mut self,
         firm: &[NodeId],
-        (chain, height): (NodeId, Height),
+        chain: NodeId,
         producers: impl IntoIterator<Item = ProducerKey>,
     ) {
-        if height > self.cut[chain]
-            && let Some(table) = self.get_table_mut(firm)
-        {
+        if let Some(table) = self.get_table_mut(firm) {
             for producer in producers {
                 table.assign_token(Token::Producer(producer), Assignment::new_initial(chain));
             }
@@ -89,9 +72,7 @@ impl Owners {
         transfers: &TokenTransfers,
     ) {
         let source = (header.sender, header.height);
-        if header.height > self.cut[header.sender]
-            && let Some(table) = self.get_table_mut(firm)
-        {
+        if let Some(table) = self.get_table_mut(firm) {
             transfers.iter().for_each(|(&token, &to)| table.transfer_token(token, source, to));
             if header.is_handover() {
                 table.hand_over(source, &header.dependencies, header.signer(), firm);
@@ -101,7 +82,6 @@ impl Owners {
 
     /// Adds the effects of the batches that `other` reflects. These owners reflect `position`.
     pub(crate) fn merge(&mut self, position: &Position, other: &Self) {
-        self.cut.raise_to(&other.cut);
         for (&first_node, table) in &other.tables {
             self.tables.entry(first_node).or_default().merge(position, table);
         }
@@ -119,7 +99,10 @@ impl Owners {
         let mut reached = start.union(end);
         for firm in list_firms_with_siblings(committee) {
             for &chain in firm {
-                reached[chain] = start[chain].max(self.cut[chain].min(end[chain]));
+                reached[chain] = start[chain];
+                if committee.has_legacy_history() {
+                    reached[chain] = skip_legacy_batches(chain, start[chain], end[chain], history)?;
+                }
             }
             let mut has_moved = true;
             while std::mem::take(&mut has_moved) {
@@ -146,7 +129,7 @@ impl Owners {
     ) -> Result<bool, H::Error> {
         let height = reached[chain].next();
         if let Some(producers) = creations.get(&(chain, height)) {
-            self.create_producers(firm, (chain, height), producers.iter().copied());
+            self.create_producers(firm, chain, producers.iter().copied());
             return Ok(true);
         }
         let header = history.load_signed_header(chain, height)?;
@@ -162,7 +145,27 @@ impl Owners {
     }
 }
 
-pub(crate) fn list_firms_with_siblings(committee: &Committee) -> impl Iterator<Item = &[NodeId]> {
+/// U1: the last legacy batch of `chain` above `start` and up to `end`, or else `start`.
+fn skip_legacy_batches<H: History>(
+    chain: NodeId,
+    mut start: Height,
+    mut end: Height,
+    history: &H,
+) -> Result<Height, H::Error> {
+    // The first read decides for a chain that is past its cut. The others bisect.
+    let mut height = start.next();
+    while start < end {
+        if history.load_signed_header(chain, height)?.is_legacy() {
+            start = height;
+        } else {
+            end = Height(height.0 - 1);
+        }
+        height = Height(start.0.midpoint(end.0 + 1));
+    }
+    Ok(start)
+}
+
+fn list_firms_with_siblings(committee: &Committee) -> impl Iterator<Item = &[NodeId]> {
     let firms = committee.node_ids().map(|node| (node, committee.get_firm_of(node)));
     firms.filter(|(node, firm)| firm.len() > 1 && firm[0] == *node).map(|(_, firm)| firm)
 }

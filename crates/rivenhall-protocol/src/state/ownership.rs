@@ -55,9 +55,9 @@ impl DurableState {
     fn find_assignment(&self, node: NodeId, token: Token) -> Option<Assignment> {
         let table = self.owners.get_table(self.committee.get_firm_of(node))?;
         table.get_assignment(token).or_else(|| {
-            let is_released =
+            let is_legacy =
                 matches!(token, Token::Producer(key) if self.get_delivered_number(node, key) > 0);
-            table.get_assignment(Token::ReleasedProducers).filter(|_| is_released)
+            table.get_assignment(Token::LegacyProducers).filter(|_| is_legacy)
         })
     }
 
@@ -115,9 +115,12 @@ impl DurableState {
     pub(super) fn apply_ownership(&mut self, batch: &PendingBatch) {
         let (chain, height) = (batch.header.sender, batch.header.height);
         let firm = self.committee.get_firm_of(chain);
+        if batch.header.is_legacy() {
+            return;
+        }
         if batch.header.message_count > 0 {
             let producers = list_created_producers(&batch.summary.runs);
-            self.owners.create_producers(firm, (chain, height), producers);
+            self.owners.create_producers(firm, chain, producers);
         } else {
             let transfers = self.pending_transfers.remove_batch(chain, height);
             self.owners.move_tokens(firm, &batch.header, &transfers);

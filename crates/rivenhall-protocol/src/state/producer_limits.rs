@@ -19,7 +19,8 @@ impl DurableState {
         }
         let expiry_unix_ms = Some(self.get_firm_expiry(sender));
         let is_within_limit = batch.findings.rejected_expiry_unix_ms != expiry_unix_ms
-            && (list_created_producers(&batch.summary.runs).next().is_none() || chain.count_producers() < max_count);
+            && (list_created_producers(&batch.summary.runs).next().is_none()
+                || chain.count_producers() < max_count);
         if !is_within_limit {
             self.get_pending_mut(sender, height).findings.rejected_expiry_unix_ms = expiry_unix_ms;
         }
@@ -89,7 +90,8 @@ impl DurableState {
 
     /// The sibling whose delivered expiry time is furthest behind that of `sender`.
     fn find_holder(&self, sender: NodeId) -> Option<NodeId> {
-        let get_expiry = |&node: &NodeId| get_producer_expiry(self.get_chain(node).delivered_header());
+        let get_expiry =
+            |&node: &NodeId| get_producer_expiry(self.get_chain(node).delivered_header());
         let slowest = self.committee.list_siblings(sender).min_by_key(get_expiry);
         slowest.filter(|sibling| get_expiry(sibling) < get_expiry(&sender))
     }

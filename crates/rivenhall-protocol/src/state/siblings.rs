@@ -47,7 +47,7 @@ impl DurableState {
     /// outstanding afterwards. The batch's dependencies are delivered.
     pub(super) fn check_copies(&mut self, sender: NodeId, height: Height) -> bool {
         let batch = self.get_pending(sender, height);
-        if !batch.header.is_released() {
+        if !batch.header.is_legacy() {
             return true;
         }
         if batch.findings.is_searching {

@@ -194,7 +194,10 @@ impl Snapshot {
             let firm = committee.get_firm_of(chain);
             let expiry_unix_ms = get_firm_expiry(firm, |it| self.headers.0[it.index()].as_deref());
             self.producers[chain.index()].remove_expired(expiry_unix_ms);
-            self.owners.get_table_mut(firm).into_iter().for_each(|it| it.remove_expired(expiry_unix_ms));
+            self.owners
+                .get_table_mut(firm)
+                .into_iter()
+                .for_each(|it| it.remove_expired(expiry_unix_ms));
         }
         self
     }
@@ -233,5 +236,4 @@ impl SnapshotHeaders {
     pub fn iter(&self) -> impl Iterator<Item = &SignedHeader> + Clone {
         self.0.iter().flatten()
     }
-
 }

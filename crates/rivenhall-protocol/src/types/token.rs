@@ -8,7 +8,7 @@ use crate::crypto::{Domain, SigningKey};
 use crate::membership::committee::Committee;
 use crate::types::batch::Batch;
 use crate::types::error::{PeerFault, ensure};
-use crate::types::header::{HeaderExtension, HeaderFields, SignedHeader};
+use crate::types::header::{BatchKind, HeaderFields, SignedHeader};
 use crate::types::ids::NodeId;
 use crate::types::names::ProducerKey;
 use crate::wire::codec;
@@ -24,7 +24,7 @@ pub enum Token {
     FirmNamespace,
     /// Stands for each producer that an earlier release has created, until that is transferred. Only
     /// a handover moves it.
-    ReleasedProducers,
+    LegacyProducers,
 }
 
 /// Each token with its recipient.
@@ -63,7 +63,7 @@ impl TokenChanges {
     /// Fills in the `fields` that describe the body, and signs.
     pub fn sign(&self, mut fields: HeaderFields, committee: &Committee, key: &SigningKey) -> Batch {
         let body = codec::encode(self);
-        fields.extension = Some(HeaderExtension { is_control: true });
+        fields.kind = BatchKind::Control;
         fields.body_bytes = body.len() as u32;
         fields.body_digest = Domain::CONTROL.hash(&body);
         fields.range.is_last = fields.range.is_closed_by(fields.body_bytes, committee.limits());
@@ -80,7 +80,7 @@ impl TokenChanges {
         for (token, &recipient) in &changes.transfers {
             let is_sibling = committee.list_siblings(header.sender).any(|it| it == recipient);
             check(is_sibling, "the recipient of a token is not a sibling")?;
-            check(*token != Token::ReleasedProducers, "only a handover moves that token")?;
+            check(*token != Token::LegacyProducers, "only a handover moves that token")?;
             // Nodes forget an expired producer at different times.
             check(!token.is_expired(header.producer_expiry_unix_ms), "a producer has expired")?;
         }

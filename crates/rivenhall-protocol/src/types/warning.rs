@@ -92,10 +92,7 @@ impl fmt::Display for LimitUsage {
                 formatter,
                 "node {node} of its firm is behind: start it, if necessary with an empty disk"
             ),
-            None => write!(
-                formatter,
-                "the count falls as unnamed producers expire"
-            ),
+            None => write!(formatter, "the count falls as unnamed producers expire"),
         }
     }
 }

@@ -45,7 +45,11 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, PeerFault> 
 }
 
 /// Serde adapter for a last field that an earlier format lacks. It is then the default.
-pub fn deserialize_trailer<'de, D: serde::Deserializer<'de>, T: serde::Deserialize<'de> + Default>(
+pub fn deserialize_trailer<
+    'de,
+    D: serde::Deserializer<'de>,
+    T: serde::Deserialize<'de> + Default,
+>(
     deserializer: D,
 ) -> Result<T, D::Error> {
     Ok(T::deserialize(deserializer).unwrap_or_default())

@@ -9,7 +9,7 @@ use crate::membership::committee::Committee;
 use crate::types::ack::{AckStatement, ReleaseProof};
 use crate::types::error::{PeerFault, ensure};
 use crate::types::header::{Evidence, SignedHeader, Slot, Tip};
-use crate::types::ids::{Height, Incarnation, NodeId};
+use crate::types::ids::{Incarnation, NodeId};
 use crate::types::incarnation::SignedAnnouncement;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -42,7 +42,7 @@ fn o2_message_needs_a_transfer_in_its_causal_past() {
 #[test]
 fn o5_handover_moves_no_token_whose_transfer_is_concurrent() {
     let fixture = Fixture::with_firms(7, 3);
-    let transfer = fixture.draft_first(0).sign_transfer(Token::Namespace, 1);
+    let transfer = fixture.draft_first(0).sign_transfer(Token::FirmNamespace, 1);
     for dependency in [0, 1] {
         let parent = fixture.draft_first(1).set_dependency(0, dependency).sign();
         let handover = fixture.take_over(2, 1, &parent);

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rivenhall_protocol::{
-    Committee, DurableState, Height, HeightRanges, LogIndex, NodeId, Outline, OutlineSet,
-    Position, SignedHeader, SnapshotHeaders, TokenTransfers, deserialize_trailer,
+    Committee, DurableState, Height, HeightRanges, LogIndex, NodeId, Outline, OutlineSet, Position,
+    SignedHeader, SnapshotHeaders, TokenTransfers, deserialize_trailer,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

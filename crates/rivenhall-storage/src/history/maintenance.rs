@@ -175,7 +175,7 @@ fn add_delivery(
     let stored = reader.open_delivery(Arc::clone(delivery));
     let mut outline = Outline::new(delivery);
     let header = stored.load_signed_header()?;
-    if header.is_released() && store.committee.get_firm_of(chain).len() > 1 {
+    if header.is_legacy() && store.committee.get_firm_of(chain).len() > 1 {
         outline = outline.with_fingerprints(&header, stored.load_fingerprints()?.1);
     }
     if height > base_height {

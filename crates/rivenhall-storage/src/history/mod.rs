@@ -15,8 +15,8 @@ use std::io;
 
 use parking_lot::{Mutex, RwLock};
 use rivenhall_protocol::{
-    Attestation, ChunkId, Delivery, DurableState, NodeId, OutlineSet, Owners, Position, Record, Snapshot,
-    SnapshotHeaders,
+    Attestation, ChunkId, Delivery, DurableState, NodeId, OutlineSet, Owners, Position, Record,
+    Snapshot, SnapshotHeaders,
 };
 use serde::{Deserialize, Serialize};
 

@@ -53,9 +53,8 @@ impl SegmentUsage {
         };
         let Ok((end, batches)) = reader.query_index_at(first_index, |index| {
             let deliveries = index.list_deliveries(self.next_index).iter().map(|it| &it.delivery);
-            let batches = (deliveries.filter(|it| !it.is_skip())).map(|it| {
-                (it.chain, it.height, it.batch, find_size(index, it.batch))
-            });
+            let batches = (deliveries.filter(|it| !it.is_skip()))
+                .map(|it| (it.chain, it.height, it.batch, find_size(index, it.batch)));
             (index.get_end(), Vec::from_iter(batches))
         }) else {
             return;

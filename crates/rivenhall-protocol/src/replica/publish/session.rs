@@ -149,7 +149,8 @@ impl Session {
                 // Earlier messages get their receipts first.
                 Decision::Compare if self.in_flight_count > 0 => return None,
                 Decision::Compare => {
-                    self.missing_token = self.queue.back().and_then(|it| draft.find_missing_token(it));
+                    self.missing_token =
+                        self.queue.back().and_then(|it| draft.find_missing_token(it));
                     let comparison = match self.check_probe(now, verified_at, draft) {
                         ControlFlow::Continue(is_fresh) => self.start_comparison(draft, is_fresh),
                         ControlFlow::Break(pause) => return Some(pause),
@@ -184,11 +185,13 @@ impl Session {
                     }
                     match reason {
                         // This refusal names the next free number.
-                        RefusalReason::SequenceGap => match self.check_probe(now, verified_at, draft) {
-                            ControlFlow::Continue(true) => reason,
-                            ControlFlow::Continue(false) => RefusalReason::NumberUnconfirmed,
-                            ControlFlow::Break(pause) => return Some(pause),
-                        },
+                        RefusalReason::SequenceGap => {
+                            match self.check_probe(now, verified_at, draft) {
+                                ControlFlow::Continue(true) => reason,
+                                ControlFlow::Continue(false) => RefusalReason::NumberUnconfirmed,
+                                ControlFlow::Break(pause) => return Some(pause),
+                            }
+                        }
                         reason => reason,
                     }
                 }

@@ -135,7 +135,6 @@ impl MaintenanceReport {
         let free_bytes = self.disk.free_bytes.saturating_add(self.held.reclaimable_bytes);
         DiskUsage { free_bytes, ..self.disk }.get_bytes_above(PUBLISH_LIMIT)
     }
-
 }
 
 /// D4: how many producers a sender's chain may have on a disk of `capacity_bytes`. A signed batch cannot

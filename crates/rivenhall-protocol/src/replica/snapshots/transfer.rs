@@ -185,7 +185,8 @@ impl Transfer {
                 if body.len() < committee.limits().max_batch_bytes
                     && let Some(snapshot) = &mut self.snapshot
                 {
-                    (snapshot.producers, snapshot.owners) = codec::decode(&std::mem::take(&mut self.producer_bytes))?;
+                    (snapshot.producers, snapshot.owners) =
+                        codec::decode(&std::mem::take(&mut self.producer_bytes))?;
                     let after =
                         snapshot.headers.get_horizon(committee).union(&state.get_position());
                     self.chunk.part = SnapshotPart::Outlines { after };

@@ -36,7 +36,7 @@ pub(crate) struct Node {
     pub(crate) nonce: u128,
     /// A lying twin ignores the statements of its other copy, which would halt it (S2).
     pub(crate) is_twin: bool,
-    /// Whether the harness answers number checks (D6) and probes (C1), as peers that have acked nothing.
+    /// Whether the harness answers probes (C1), as peers that have acked nothing.
     pub(crate) has_scripted_checks: bool,
     events: Vec<(SessionId, SessionEvent)>,
     checkpoint: Vec<u8>,
@@ -110,17 +110,6 @@ impl Node {
         }
         while let Some(output) = self.replica.poll_output() {
             let (recipient, outgoing) = match output {
-                Output::Send(
-                    peer,
-                    Outgoing::Message(PeerMessage::NumberCheck(NumberCheck::Request {
-                        round,
-                        producers,
-                        ..
-                    })),
-                ) if self.has_scripted_checks => {
-                    let response = NumberCheck::new_response(round, &producers, |_| 0);
-                    return self.handle_frame(peer.0, &PeerMessage::NumberCheck(response));
-                }
                 Output::Send(
                     peer,
                     Outgoing::Message(PeerMessage::Probe(Probe::Request(round))),
