@@ -26,11 +26,11 @@ pub use replica::{
     Blocker, BufferUsage, Freshness, MemberDiagnosis, ProducerProgress, Replica, Settings,
     Staleness, StatusView, format_nodes,
 };
-pub use state::copies::{Copies, CopySearch};
+pub use state::legacy::copies::{Copies, CopySearch};
+pub use state::legacy::redelivery::Redelivery;
 pub use state::logged_ack::{AckStream, LoggedAck, load_ack_proofs};
 pub use state::owners::Owners;
 pub use state::record::{Delivery, DuplicateRun, HoldChange, Quorum, Record};
-pub use state::redelivery::Redelivery;
 pub use state::{ConfirmedCursor, DurableState, EarlyCursor, RecoveryRecord};
 pub use types::ack::{Ack, AckProof, AckStatement, ReleaseProof, VerifiedAck};
 pub use types::ack_tips::{AckTips, TipEntry, TipStatus};

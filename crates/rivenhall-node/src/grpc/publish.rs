@@ -416,6 +416,7 @@ fn encode_refusal(refusal: Refusal) -> proto::Refusal {
         RefusalReason::Recovering(_) | RefusalReason::NumberUnconfirmed => {
             (Code::Recovering, Some(OVERLOADED_RETRY_DELAY_MS))
         }
+        RefusalReason::CutMissing(_) => (Code::Recovering, Some(NO_QUORUM_RETRY_DELAY_MS)),
         RefusalReason::Equivocated => (Code::Equivocated, Some(NO_QUORUM_RETRY_DELAY_MS)),
         RefusalReason::LimitReached(_) => (Code::LimitReached, Some(LIMIT_RETRY_DELAY_MS)),
         RefusalReason::SequenceGap => (Code::SequenceGap, None),

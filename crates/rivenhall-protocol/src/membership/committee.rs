@@ -205,7 +205,7 @@ impl Committee {
     }
 
     /// The other nodes of the firm of `node`.
-    pub(crate) fn list_siblings(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+    pub fn list_siblings(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
         self.get_firm_of(node).iter().copied().filter(move |&other| other != node)
     }
 

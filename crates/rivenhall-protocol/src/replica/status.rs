@@ -47,7 +47,7 @@ impl<'a> StatusView<'a> {
             let objecting_peers = retention.shares.list_objecting_peers(peers).collect();
             Some(RefusalReason::ShareExceeded { holders: self.list_holders(), objecting_peers })
         } else {
-            None
+            state.find_missing_cut(state.node()).map(RefusalReason::CutMissing)
         }
     }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::siblings::Findings;
+use super::legacy::CopyFindings;
 use crate::crypto::Digest;
 use crate::state::producers::Producers;
 use crate::types::batch::VerifiedBatch;
@@ -45,6 +45,17 @@ pub(crate) struct PendingBatch {
     pub(crate) met_requirement_count: usize,
     #[serde(skip)]
     pub(super) findings: Findings,
+    #[serde(skip)]
+    pub(super) copy_findings: CopyFindings,
+}
+
+/// The results of the checks on a pending batch.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Findings {
+    /// O2
+    pub(super) has_tokens: Option<bool>,
+    /// The expiry time of the firm at which the batch last exceeded `max_producers`.
+    pub(super) rejected_expiry_unix_ms: Option<u64>,
 }
 
 impl PendingBatch {
@@ -324,6 +335,7 @@ impl Chain {
             met_dependency_count: 0,
             met_requirement_count: 0,
             findings: Findings::default(),
+            copy_findings: CopyFindings::default(),
         });
     }
 

@@ -3,7 +3,7 @@
 
 mod chain;
 mod confirmation;
-pub(crate) mod copies;
+pub(crate) mod legacy;
 pub(crate) mod logged_ack;
 mod owner_table;
 pub(crate) mod owners;
@@ -13,12 +13,9 @@ mod producer_limits;
 pub(crate) mod producers;
 pub(crate) mod record;
 mod recovery;
-pub(crate) mod redelivery;
 mod release;
 mod rules;
 mod settlement;
-mod siblings;
-mod upgrade;
 mod writers;
 
 use std::sync::Arc;
@@ -26,7 +23,7 @@ use std::sync::Arc;
 pub(crate) use self::chain::compute_cost;
 pub(crate) use self::chain::{Chain, PendingBatch};
 pub use self::confirmation::{ConfirmedCursor, EarlyCursor};
-use self::copies::CopySearch;
+use self::legacy::copies::CopySearch;
 use self::owners::Owners;
 use self::ownership::PendingTransfers;
 use self::record::{Delivery, Record};
@@ -64,6 +61,8 @@ pub struct DurableState {
     confirmed: ConfirmedCursor,
     early: EarlyCursor,
     unsettled: UnsettledChains,
+    /// U4: by chain, the highest batch that may precede the upgrade. `None` before this release's first ack.
+    max_legacy_heights: Option<Position>,
     /// D3: not durable, because a pending batch repeats its search after a restart.
     new_searches: Vec<CopySearch>,
 }
@@ -87,6 +86,7 @@ impl DurableState {
             confirmed: ConfirmedCursor::default(),
             early: EarlyCursor::default(),
             unsettled: UnsettledChains::new(),
+            max_legacy_heights: None,
             new_searches: Vec::new(),
             committee,
         }
@@ -109,12 +109,13 @@ impl DurableState {
             confirmed,
             early,
             unsettled,
+            max_legacy_heights,
         } = self;
         codec::encode(&(
             CHECKPOINT_MARKER,
             (node, last_index, ack_counter, producer_expiry_unix_ms, chains, release, recovery),
             (confirmed, &release.resumed_consumers, early, unsettled),
-            (&recovery.witnessed_forks, &recovery.max_legacy_heights, writers),
+            (&recovery.witnessed_forks, max_legacy_heights, writers),
             (owners, pending_transfers),
         ))
     }
@@ -141,17 +142,17 @@ impl DurableState {
             confirmed: ConfirmedCursor::default(),
             early: EarlyCursor::default(),
             unsettled: UnsettledChains::new(),
+            max_legacy_heights: None,
             new_searches: Vec::new(),
         };
         let is_complete = state.chains.len() == state.committee.size();
         ensure(is_complete, postcard::Error::DeserializeBadEncoding)?;
         if unmarked.is_some() {
-            let Self { release, recovery, writers, confirmed, early, unsettled, owners, .. } =
-                &mut state;
+            let Self { release, recovery, .. } = &mut state;
             (
-                (*confirmed, release.resumed_consumers, *early, *unsettled),
-                (recovery.witnessed_forks, recovery.max_legacy_heights, *writers),
-                (*owners, state.pending_transfers),
+                (state.confirmed, release.resumed_consumers, state.early, state.unsettled),
+                (recovery.witnessed_forks, state.max_legacy_heights, state.writers),
+                (state.owners, state.pending_transfers),
             ) = codec::decode(trailer)?;
         } else {
             state.decode_released_trailer(trailer)?;
@@ -176,9 +177,6 @@ impl DurableState {
     pub fn apply(&mut self, record: &Record) {
         self.last_index.0 += 1;
         let index = self.last_index;
-        if matches!(record, Record::Confirmation(_)) && !self.confirmed.is_recorded() {
-            self.apply_upgrade();
-        }
         self.confirmed.apply_record(record);
         self.early.apply_record(record);
         match record {
@@ -195,6 +193,9 @@ impl DurableState {
             Record::Ack(ack) => {
                 (self.writers.signing_incarnation, self.ack_counter) = ack.statement.version();
                 self.ack_tips(ack.tips.iter_tips());
+                if !ack.statement.is_legacy() {
+                    self.limit_legacy_heights();
+                }
             }
             Record::PeerAck(ack) => self.recovery.insert_peer_ack(&ack.statement),
             Record::Quorum(quorum) => {

@@ -74,7 +74,8 @@ impl DurableState {
             return true;
         }
         let acked_height = self.get_chain(chain).acked_tip().height;
-        !self.pending_transfers.contains(chain, token, acked_height)
+        self.find_missing_cut(chain).is_none()
+            && !self.pending_transfers.contains(chain, token, acked_height)
             && match (self.find_assignment(chain, token), token) {
                 (Some(it), _) => it.owner == chain && it.is_within(dependencies),
                 // An undelivered ancestor may have created the producer.
@@ -107,7 +108,9 @@ impl DurableState {
             batch.summary.runs.iter().filter(|run| run.previous_number == 0).all(is_allowed)
                 && transfers.is_none_or(|it| it.keys().copied().all(is_owned))
         });
-        self.get_pending_mut(sender, height).findings.has_tokens = Some(result);
+        // U2: no token has an owner yet.
+        let is_final = self.find_missing_cut(sender).is_none();
+        self.get_pending_mut(sender, height).findings.has_tokens = is_final.then_some(result);
         result
     }
 

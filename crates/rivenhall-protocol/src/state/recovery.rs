@@ -9,7 +9,6 @@ use super::{Chain, DurableState};
 use crate::crypto::signed::Signed;
 use crate::types::ack::AckStatement;
 use crate::types::ack_tips::{TipEntry, TipStatus};
-use crate::types::chain_vector::Position;
 use crate::types::header::{Evidence, Tip};
 use crate::types::ids::{Height, Incarnation, NodeId};
 use crate::types::incarnation::{IncarnationView, SignedAnnouncement};
@@ -52,12 +51,9 @@ pub(super) struct RecoveryState {
     /// Only in a checkpoint up to data format 2.
     pub(super) was_own_chain_closed: bool,
     /// O7: the forks that this node has learned of since its last recovery, so that its tips there
-    /// include all its votes. They are in the trailer of a checkpoint, as is the next field.
+    /// include all its votes. They are in the trailer of a checkpoint.
     #[serde(skip)]
     pub(super) witnessed_forks: BTreeSet<NodeId>,
-    /// B2: by chain, the highest batch that may be from an earlier release. Empty without an upgrade.
-    #[serde(skip)]
-    pub(super) max_legacy_heights: Position,
 }
 
 impl RecoveryState {

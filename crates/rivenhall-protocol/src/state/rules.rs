@@ -69,11 +69,16 @@ impl DurableState {
         };
         let is_within_window =
             batch.header.is_opening() || self.is_within_window(batch, is_size_exempt);
+        let is_legacy = batch.header.is_legacy();
         counters.check(is_covering, AckLacksReportedTip)
             && counters.check(is_within_window, AckExceedsWindow)
             && counters.check(self.check_dependencies(sender, height), AckLacksDependency)
             && counters.check(self.check_requirements(sender, height), AckLacksRequirement)
-            && counters.check(self.check_ownership(sender, height), AckLacksToken)
+            && if is_legacy {
+                self.check_legacy_batch(sender, height, has_honest_ack)
+            } else {
+                counters.check(self.check_ownership(sender, height), AckLacksToken)
+            }
             && self.check_limits(sender, height)
     }
 
@@ -101,8 +106,8 @@ impl DurableState {
             ..*run
         };
         Some(Delivery {
-            duplicates: batch.findings.copies.duplicates.clone(),
-            conflict_count: batch.findings.copies.conflict_count,
+            duplicates: batch.copy_findings.copies.duplicates.clone(),
+            conflict_count: batch.copy_findings.copies.conflict_count,
             producers: batch.summary.runs.iter().map(complete_run).collect(),
             is_own_firm: self.committee.get_firm_of(sender).contains(&self.node),
             ..Delivery::new(&batch.header, batch.index, proof)

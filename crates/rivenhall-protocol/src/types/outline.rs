@@ -47,8 +47,8 @@ impl Outline {
         Self::get_max_bytes(self.runs.len().max(self.fingerprints.len()))
     }
 
-    pub(crate) fn get_fingerprint(&self, sequence: Sequence) -> Digest {
-        self.fingerprints[(sequence.0 - self.runs[0].first_sequence.0) as usize]
+    pub(crate) fn get_fingerprint(&self, sequence: Sequence) -> Option<&Digest> {
+        self.fingerprints.get((sequence.0 - self.runs[0].first_sequence.0) as usize)
     }
 
     /// Bounds the encoding of an outline in which every message is a run of its own.

@@ -193,6 +193,12 @@ pub enum RefusalReason {
          messages; use another node"
     )]
     Equivocated,
+    /// U2
+    #[error(
+        "this firm's upgrade is unfinished, because the chain of node {0} may have more messages \
+         of the previous release; if this lasts, start the nodes that are stopped"
+    )]
+    CutMissing(NodeId),
 }
 
 /// How far a node has come since its start (S2 to S5). It delivers in every phase but the last.

@@ -3,7 +3,7 @@
 //! The driver answers every query exactly once, after any delay and in any order, unless the node
 //! stops first. It has no limit of its own, so each component bounds its outstanding queries.
 
-use crate::state::copies::{Copies, CopySearch};
+use crate::state::legacy::copies::{Copies, CopySearch};
 use crate::state::record::Record;
 use crate::types::outline::OutlineSet;
 use crate::types::range::{Rebuild, RebuildOutcome};

@@ -8,7 +8,8 @@ use std::ops::ControlFlow;
 use serde::{Deserialize, Serialize};
 
 use crate::membership::committee::Committee;
-use crate::state::copies::{CopySearch, compute_horizon, find_overlaps};
+use crate::state::legacy::compute_copy_horizon;
+use crate::state::legacy::copies::{CopySearch, Overlap};
 use crate::state::owners::{Creations, Owners, list_created_producers};
 use crate::state::producers::{Producers, get_firm_expiry};
 use crate::state::record::{Delivery, DuplicateRun, Record};
@@ -162,10 +163,11 @@ impl Snapshot {
         let first_skipped = delivered.union(&self.headers.get_horizon(committee));
         let first_kept = position.union(horizon);
         let mut duplicates = Vec::new();
-        for sender in committee.list_siblings(chain) {
+        let may_have_copies = first_skipped[chain] < position[chain];
+        for sender in committee.list_siblings(chain).filter(|_| may_have_copies) {
             history.visit_chain(sender, &first_kept, delivered, |height, runs| {
-                let overlaps =
-                    Vec::from_iter(find_overlaps(runs, chain, &self.producers[chain.index()]));
+                let get_number = |it| self.producers[chain.index()].get_highest_number(it);
+                let overlaps = Vec::from_iter(Overlap::find_all(runs, chain, get_number));
                 if !overlaps.is_empty() {
                     let search = CopySearch {
                         batch: LogIndex(0),
@@ -215,7 +217,7 @@ impl SnapshotHeaders {
     /// The heights above which outlines are needed.
     pub fn get_horizon(&self, committee: &Committee) -> Position {
         let get_header = |node: NodeId| self.0[node.index()].as_deref();
-        committee.node_ids().map(|chain| compute_horizon(committee, chain, get_header)).collect()
+        committee.node_ids().map(|it| compute_copy_horizon(committee, it, get_header)).collect()
     }
 
     /// Moves each chain that is below `position` up to it.

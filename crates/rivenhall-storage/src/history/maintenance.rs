@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rivenhall_protocol::{Delivery, Height, LogIndex, Outline, Position};
+use rivenhall_protocol::{Delivery, Height, LogIndex, Position};
 
 use super::Base;
 use super::files::OutlineFile;
@@ -173,11 +173,7 @@ fn add_delivery(
         return Ok(());
     }
     let stored = reader.open_delivery(Arc::clone(delivery));
-    let mut outline = Outline::new(delivery);
-    let header = stored.load_signed_header()?;
-    if header.is_legacy() && store.committee.get_firm_of(chain).len() > 1 {
-        outline = outline.with_fingerprints(&header, stored.load_fingerprints()?.1);
-    }
+    let (header, outline) = stored.load_outline()?;
     if height > base_height {
         if header.is_control() {
             file.transfers.insert((chain, height), stored.load_transfers()?);

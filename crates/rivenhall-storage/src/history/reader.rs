@@ -83,9 +83,7 @@ impl History for HistoryReader<'_> {
         if let Some(outline) = self.find_in_files(chain, height, find_outline)? {
             return Ok(outline);
         }
-        let delivery = self.load_delivery(chain, height)?;
-        let (header, fingerprints) = delivery.load_fingerprints()?;
-        Ok(Outline::new(&delivery).with_fingerprints(&header, fingerprints))
+        Ok(self.load_delivery(chain, height)?.load_outline()?.1)
     }
 
     fn load_transfers(&self, chain: NodeId, height: Height) -> Result<TokenTransfers> {

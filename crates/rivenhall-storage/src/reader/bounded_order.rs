@@ -66,9 +66,11 @@ impl RequiredNumbers {
 impl Subscription {
     /// For the next delivery of the local order, which is of `chain`. Reads nothing from the disk.
     pub(super) fn find_precondition(&self, chain: NodeId) -> Precondition {
-        let Some(end) = &self.end else { return Precondition::None };
-        let has_passed_end = |&node: &NodeId| self.cursor.get(node) > end.get(node);
         let committee = &self.reader.store.committee;
+        let Some(end) = self.end.as_ref().filter(|_| committee.has_legacy_history()) else {
+            return Precondition::None;
+        };
+        let has_passed_end = |&node: &NodeId| self.cursor.get(node) > end.get(node);
         for id in end.entries().filter(|&id| !self.cursor.covers(id)) {
             if !committee.get_firm_of(id.sender).iter().any(has_passed_end) {
                 continue;

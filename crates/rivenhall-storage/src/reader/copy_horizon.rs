@@ -1,9 +1,9 @@
-//! D2: a chain sends no copy of a message that it depends on. So a subscription can know all of a
-//! message's copies on a chain long before that chain reaches the end cursor, which it may never do.
+//! D2, U1: a chain has no copy after its cut, nor of a message that it depends on. So a subscription can
+//! know all of a message's copies on a chain long before that reaches the end cursor, which it may never do.
 
 use std::collections::BTreeMap;
 
-use rivenhall_protocol::{Cursor, Height, MessageId, NodeId, Sequence};
+use rivenhall_protocol::{Cursor, Height, MessageId, NodeId, Sequence, SignedHeader};
 
 use super::StoreReader;
 use crate::error::{Result, ignore_lost};
@@ -42,23 +42,35 @@ fn get_version(chain: NodeId, reader: &StoreReader) -> ChainVersion {
     (height, reader.get_delivered_cursor().get(chain))
 }
 
-/// From the dependencies of the chain's first unconfirmed batch, or else of its last one.
-fn read_horizon(
+/// Whether `chain` can have no copy beyond [`StoreReader::get_delivered_cursor`].
+pub(super) fn has_confirmed_cut(chain: NodeId, reader: &StoreReader) -> Result<bool> {
+    if !reader.store.committee.has_legacy_history() {
+        return Ok(true);
+    }
+    let header = ignore_lost(load_frontier_header(chain, get_version(chain, reader), reader))?;
+    Ok(header.flatten().is_some_and(|header| !header.precedes_cut()))
+}
+
+/// The header of the chain's first unconfirmed batch, or else of its last one.
+fn load_frontier_header(
     chain: NodeId,
     (last_height, confirmed_sequence): ChainVersion,
     reader: &StoreReader,
-) -> Result<Cursor> {
-    let (logged, mut horizon) = (reader.get_logged_cursor(), Cursor::default());
+) -> Result<Option<SignedHeader>> {
     if last_height == Height(0) {
-        return Ok(horizon);
+        return Ok(None);
     }
     let unconfirmed = reader.find_delivery(chain, |it| it.sequence > confirmed_sequence)?;
     let height = unconfirmed.map_or(last_height, |it| it.height);
-    let header = reader.open_history().load_retained_header(chain, height)?;
+    reader.open_history().load_retained_header(chain, height).map(Some)
+}
+
+fn read_horizon(chain: NodeId, version: ChainVersion, reader: &StoreReader) -> Result<Cursor> {
+    let (logged, mut horizon) = (reader.get_logged_cursor(), Cursor::default());
+    let Some(header) = load_frontier_header(chain, version, reader)? else { return Ok(horizon) };
     for &sender in reader.store.committee.get_firm_of(chain).iter().filter(|&&it| it != chain) {
         let is_concurrent = |it: ChainProgress| it.height > header.dependencies[sender];
-        // O7: no message follows a closing batch.
-        let sequence = if header.is_closing() {
+        let sequence = if !header.precedes_cut() {
             Sequence(u64::MAX)
         } else {
             match ignore_lost(reader.locate_delivery(sender, is_concurrent))? {

@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering;
 
 use rivenhall_protocol::{
     Batch, BatchId, Certificate, Committee, Delivery, Digest, DuplicateRun, Encoded, LogIndex,
-    NodeId, Patch, Quorum, Record, SignedHeader, TokenTransfers, VerifiedBatch, load_ack_proofs,
+    NodeId, Outline, Patch, Quorum, Record, SignedHeader, TokenTransfers, VerifiedBatch,
+    load_ack_proofs,
 };
 
 use super::{StoreReader, StoredBatch};
@@ -170,6 +171,16 @@ impl StoredDelivery<'_> {
         }
         let batch = self.load_batch()?;
         Ok((batch.signed_header().clone(), batch.fingerprints().into()))
+    }
+
+    /// It has fingerprints only if a sibling can have a copy (D3), so that every node builds the same one.
+    pub(crate) fn load_outline(&self) -> Result<(SignedHeader, Outline)> {
+        let (header, outline) = (self.load_signed_header()?, Outline::new(self));
+        if !header.is_legacy() || self.reader.store.committee.get_firm_of(self.chain).len() == 1 {
+            return Ok((header, outline));
+        }
+        let outline = outline.with_fingerprints(&header, self.load_fingerprints()?.1);
+        Ok((header, outline))
     }
 
     /// O3: empty unless the batch is a control batch.

@@ -13,7 +13,7 @@ use rivenhall_protocol::{
 };
 
 use super::bounded_order::{LateCopies, Precondition, SearchStep};
-use super::copy_horizon::CopyHorizons;
+use super::copy_horizon::{CopyHorizons, has_confirmed_cut};
 use super::{DeliveredBatch, Medium, StoreReader, StoredBatch};
 use crate::archive::{Chunk, Replay};
 use crate::error::{Result, StorageError, ignore_deleted};
@@ -42,8 +42,8 @@ pub struct Subscription {
     /// By chain, the ascending and disjoint sequence ranges of the messages of which the cursor
     /// covers another copy.
     seen_originals: BTreeMap<NodeId, Vec<Range<u64>>>,
-    /// The chains of each firm of which the starting cursor covers an undelivered message. That may be
-    /// a copy of any message of the firm.
+    /// The siblings of each chain of which the starting cursor may cover an undelivered legacy message.
+    /// That may be a copy of any of theirs.
     unlinked_chains: BTreeSet<NodeId>,
     /// Links that the generation of the replay may lack. Loaded once per source.
     pub(super) foreign_links: Vec<Delivery>,
@@ -104,10 +104,12 @@ impl StoreReader {
         if !cursor.includes(&self.get_floor_cursor()) {
             return Ok(None);
         }
-        let unlinked_chains = (cursor.entries().filter(|&id| !delivered.covers(id)))
-            .flat_map(|id| self.store.committee.get_firm_of(id.sender))
-            .copied()
-            .collect();
+        let mut unlinked_chains = BTreeSet::new();
+        for id in cursor.entries().filter(|&id| !delivered.covers(id)) {
+            if !has_confirmed_cut(id.sender, self)? {
+                unlinked_chains.extend(self.store.committee.list_siblings(id.sender));
+            }
+        }
         let mut subscription =
             Subscription { unlinked_chains, ..self.create_subscription(cursor, None) };
         Ok(ignore_deleted(subscription.open_source())?.map(|()| subscription))

@@ -45,7 +45,7 @@ impl Acker {
             self.timeout = extended_at + interval;
             return;
         }
-        // B2: an ack before the first confirmation marks the log of an earlier release.
+        // An ack before the first confirmation marks the log of an earlier release.
         if let Some(record) = state.create_first_confirmation() {
             outbox.append_record(state, record);
         }

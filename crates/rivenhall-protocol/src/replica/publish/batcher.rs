@@ -277,6 +277,9 @@ impl Batcher {
         let is_empty_batch_needed = self.may_transfer && state.is_expiry_unsent();
         self.empty_batch_at =
             is_empty_batch_needed.then(|| self.empty_batch_at.unwrap_or(now + EMPTY_BATCH_DELAY));
+        if self.may_transfer && state.is_own_cut_due() {
+            self.empty_batch_at = Some(now);
+        }
         if self.get_timeout().is_none_or(|timeout| now < timeout) {
             return;
         }

@@ -23,7 +23,7 @@ use super::recovery::{Recovery, is_lost_header};
 use super::view::View;
 use crate::membership::committee::Committee;
 use crate::state::DurableState;
-use crate::state::copies::CopySearch;
+use crate::state::legacy::copies::CopySearch;
 use crate::types::ack::Ack;
 use crate::types::chain_vector::Position;
 use crate::types::ids::NodeId;

@@ -42,6 +42,8 @@ enum Cause {
     Fork,
     /// The chain owns a requested token, and nothing of its node has arrived since this time.
     Silence(Duration),
+    /// U2: the chain is still at this height, and has no cut.
+    MissingCut(u64),
     /// The chain is still at this height, and keeps the firm's expired producers alive.
     Holding(u64),
 }
@@ -51,7 +53,7 @@ impl Cause {
         match self {
             Self::Reopening => Duration::ZERO,
             Self::Fork | Self::Silence(_) => Duration::from_millis(500),
-            Self::Overdue(_) => Duration::from_secs(2),
+            Self::Overdue(_) | Self::MissingCut(_) => Duration::from_secs(2),
             Self::Holding(_) => Duration::from_secs(5),
         }
     }
@@ -153,6 +155,8 @@ fn find_cause(node: NodeId, demand: &Demand, state: &DurableState) -> Option<Cau
         Some(Cause::Overdue(incarnation))
     } else if chain.evidence.is_some() {
         Some(Cause::Fork)
+    } else if state.is_cut_missing(node) {
+        Some(Cause::MissingCut(chain.delivered_height().0))
     } else if demand.awaited_owners.contains(&node) {
         Some(Cause::Silence(demand.peers.get_last_received_time(node)))
     } else {

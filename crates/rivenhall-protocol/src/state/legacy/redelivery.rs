@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use crate::membership::committee::Committee;
-use crate::state::copies::{CopySearch, list_possible_overlaps};
+use crate::state::legacy::copies::{CopySearch, Overlap};
 use crate::state::record::Delivery;
 use crate::types::batch::VerifiedBatch;
 use crate::types::chain_vector::Position;
@@ -62,8 +62,10 @@ impl Redelivery {
                 is_own_firm: self.committee.get_firm_of(header.sender).contains(&node),
                 ..Delivery::new(&header, LogIndex(0), LogIndex(0))
             };
+            // The siblings' numbers are unknown here, so the search reads their whole ranges.
             let overlaps: Vec<_> = (self.committee.list_siblings(header.sender))
-                .flat_map(|sibling| list_possible_overlaps(&summary.runs, sibling))
+                .filter(|_| header.is_legacy())
+                .flat_map(|sibling| Overlap::find_all(&summary.runs, sibling, |_| u64::MAX))
                 .collect();
             if !overlaps.is_empty() {
                 let outline = history.load_outline(header.sender, header.height)?;
