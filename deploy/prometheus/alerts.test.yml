@@ -196,20 +196,6 @@ tests:
 
   - interval: 1m
     input_series:
-      - { series: 'rivenhall_chain_needed_digests{member="3"}', values: 4x9 30x20 }
-      - { series: 'rivenhall_chain_needed_digests_limit{member="3"}', values: 100x9 100x20 }
-    alert_rule_test:
-      - { alertname: RivenhallDigestLimit, eval_time: 10m }
-      - alertname: RivenhallDigestLimit
-        eval_time: 11m
-        exp_alerts:
-          - exp_labels: { severity: warning, member: "3" }
-            exp_annotations:
-              summary: "A silent node of its firm will make node 3 refuse publishes."
-              runbook: docs/runbook.md#why-is-it-stuck
-
-  - interval: 1m
-    input_series:
       - { series: 'rivenhall_warnings', values: 0x9 1x20 }
     alert_rule_test:
       - { alertname: RivenhallStatusWarning, eval_time: 24m }

@@ -128,14 +128,6 @@ groups:
           summary: "Consumer {{ $labels.consumer }} is behind and is not catching up."
           runbook: docs/runbook.md#full-disk
 
-      - alert: RivenhallDigestLimit
-        expr: rivenhall_chain_needed_digests / rivenhall_chain_needed_digests_limit > 0.25
-        for: 1m
-        labels: { severity: warning }
-        annotations:
-          summary: "A silent node of its firm will make node {{ $labels.member }} refuse publishes."
-          runbook: docs/runbook.md#why-is-it-stuck
-
       - alert: RivenhallStatusWarning
         expr: rivenhall_warnings > 0
         for: 15m

@@ -14,7 +14,7 @@ use rivenhall_storage::{
 
 pub(crate) const SALT: [u8; 32] = [0; 32];
 
-/// The smallest size at which a shard is not a whole range. Firms have two nodes, for D2 to D4.
+/// The smallest size at which a shard is not a whole range. Firms have two nodes, for O1 to O9.
 pub(crate) static COMMITTEE: LazyLock<Arc<Committee>> = LazyLock::new(|| {
     let create_member = |node| Member {
         firm: format!("firm-{}", node / 2),

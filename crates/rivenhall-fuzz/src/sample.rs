@@ -83,10 +83,6 @@ pub(crate) fn record_retention() -> RetentionSample {
 
 fn record_sample() -> Sample {
     let mut cluster = Cluster::start(|id, disk| Node::start(id, disk).unwrap());
-    // D3: an unnamed producer needs no reservation, so both siblings send this message.
-    for sender in [RECEIVER, LIAR] {
-        cluster.submit_message(sender, SessionId(0), ProducerName::new_unnamed(1, [0; 16]), 1);
-    }
     for number in 1..=4 {
         cluster.publish_message(&[RECEIVER, LIAR, NodeId(2)], number);
     }
@@ -126,8 +122,6 @@ fn list_requests() -> impl Iterator<Item = PeerMessage> {
     };
     let fetch = Fetch::new(FetchKind::Batches, LIAR, Height(5), Height(8));
     let id = RangeId { chain: LIAR, number: 0 };
-    let round = CheckRound::default();
-    let producer: ProducerName = "payments".parse().expect("the name is valid");
     [
         PeerMessage::Fetch(fetch),
         PeerMessage::Fetch(Fetch { kind: FetchKind::Certificate, ..fetch }),
@@ -140,13 +134,6 @@ fn list_requests() -> impl Iterator<Item = PeerMessage> {
             stored_height: Height(0),
             buffered: HeightMask::default(),
         }])),
-        PeerMessage::NumberCheck(NumberCheck::Request {
-            kind: rivenhall_protocol::CheckKind::Reserve,
-            round,
-            producers: vec![(SessionId(1), producer.to_key())],
-            incarnation: Default::default(),
-        }),
-        PeerMessage::NumberCheck(NumberCheck::Response { round, numbers: vec![(SessionId(1), 7)] }),
         PeerMessage::LagReport { lag_ms: 300 },
         PeerMessage::DiskCapacity(1 << 30),
         PeerMessage::ReportRequest {
@@ -181,11 +168,11 @@ impl Cluster {
 
     fn publish_message(&mut self, senders: &[NodeId], number: u64) {
         for &sender in senders {
-            // D6: the liar would otherwise leave these numbers to its sibling, and send no batch.
+            // O3: the siblings' first messages cause a request and a transfer of the namespace.
             let producer = if sender == LIAR { "payments" } else { "orders" };
             self.submit_message(sender, SessionId(number), producer.parse().unwrap(), number);
         }
-        self.run_steps(4);
+        self.run_steps(if number == 1 { 12 } else { 4 });
     }
 
     fn submit_message(

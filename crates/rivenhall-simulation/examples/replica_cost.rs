@@ -137,7 +137,6 @@ fn run_store(
             stable: if is_member_absent { Default::default() } else { released.clone() },
             quorum_delivered: released.clone(),
             correctable: released.clone(),
-            horizon: released.clone(),
             released,
             pinned: state.list_pinned_indexes().collect(),
             ..MaintenanceRequest::default()

@@ -24,7 +24,7 @@ pub(crate) fn build_backlog(world: &mut World) {
     let mut nodes = Vec::from_iter(world.list_honest_machines().map(|machine| machine.node));
     nodes.shuffle(&mut world.random);
     let absent = nodes.pop().expect("most nodes are honest");
-    // D4: a silent node can hold the other nodes of its firm at their limits.
+    // D4: a silent node can hold the other nodes of its firm at their limit.
     nodes.sort_by_key(|&node| world.committee.firm_name(node) == world.committee.firm_name(absent));
     let producer = start_bulk_producer(world, nodes[0]);
     let delay = world.random.draw_duration(16 * MILLISECOND..=SECOND / 2);

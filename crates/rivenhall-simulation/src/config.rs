@@ -119,8 +119,7 @@ impl Config {
             fault_duration: random.draw_duration(SECOND..=12 * SECOND),
         };
         config.settings.guaranteed_bytes_per_second = 16 * config.settings.max_queued_bytes as u64;
-        // The owner table is not part of snapshots yet.
-        if random.random_bool(0.0) {
+        if random.random_bool(0.92) {
             config.draw_retention(random);
         }
         if random.random_bool(0.3) {
@@ -150,9 +149,8 @@ impl Config {
 
     fn draw_producer_limits(&mut self, random: &mut Random) {
         self.settings.unnamed_producer_lifetime = random.draw_duration(SECOND / 8..=4 * SECOND);
-        // D4: a faulty node can keep the other nodes of its firm at these limits forever.
+        // D4: a faulty node can keep the other nodes of its firm at this limit forever.
         if self.faulty_nodes.is_empty() || self.nodes_per_firm == 1 {
-            self.limits.max_needed_digests = random.draw_logarithmic(1..=64);
             // A chain's share exceeds the number of named producers, which never expire.
             self.limits.max_producers = 9 * self.node_count;
         }

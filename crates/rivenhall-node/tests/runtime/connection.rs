@@ -5,10 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use rivenhall_node::testing::wait_until;
-use rivenhall_protocol::{
-    CheckKind, CheckRound, Fetch, FetchKind, Height, NodeId, NumberCheck, PeerMessage, Probe,
-    ProducerKey, SessionId,
-};
+use rivenhall_protocol::{CheckRound, Fetch, FetchKind, Height, NodeId, PeerMessage, Probe};
 use tokio::io::AsyncWriteExt;
 
 use crate::cluster::{generate_four_firms, get_connected_peers, publish_message};
@@ -123,7 +120,7 @@ async fn peer_that_does_not_read_delays_no_other() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn check_and_probe_responses_overtake_queued_batches() {
+async fn probe_response_overtakes_queued_batches() {
     const BATCH_COUNT: u64 = 16;
     let mut cluster = generate_four_firms();
     cluster.start_nodes(1..4).await;
@@ -134,24 +131,19 @@ async fn check_and_probe_responses_overtake_queued_batches() {
         publish_message(&cluster, TESTED_NODE, number, &vec![0; 64 << 10]).await.unwrap();
         connection.send_frame(PING_KIND, 0, &[]).await.unwrap();
         if number == BATCH_COUNT {
-            let (round, kind) = (CheckRound::default(), CheckKind::Reserve);
-            let producers = vec![(SessionId(1), ProducerKey::new("payments"))];
-            let request =
-                NumberCheck::Request { round, kind, producers, incarnation: Default::default() };
-            connection.send_message(PeerMessage::NumberCheck(request)).await.unwrap();
+            let round = CheckRound::default();
             connection.send_message(PeerMessage::Probe(Probe::Request(round))).await.unwrap();
         }
     }
-    let (mut batch_count, mut response_count) = (0, 0);
-    while response_count < 2 {
+    let mut batch_count = 0;
+    loop {
         match connection.receive_message(&cluster.committee).await {
             PeerMessage::Batch(_) => batch_count += 1,
-            PeerMessage::NumberCheck(NumberCheck::Response { .. } | NumberCheck::Denied { .. })
-            | PeerMessage::Probe(Probe::Response { .. }) => response_count += 1,
+            PeerMessage::Probe(Probe::Response { .. }) => break,
             _ => {}
         }
     }
-    assert!(batch_count < BATCH_COUNT, "{batch_count} batches preceded the responses");
+    assert!(batch_count < BATCH_COUNT, "{batch_count} batches preceded the response");
     cluster.stop_all_nodes().await;
 }
 

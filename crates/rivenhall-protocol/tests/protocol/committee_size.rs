@@ -112,21 +112,6 @@ fn r2_node_of_256_requests_certificates_for_half_a_core_and_starves_no_chain() {
 }
 
 #[test]
-fn d6_unanswered_check_goes_to_256_peers_half_as_often_as_to_64() {
-    let request_counts = [64, NODE_COUNT].map(|node_count| {
-        let mut node = Node::new(&Fixture::with_firms(node_count, 2), 0);
-        node.has_scripted_checks = false;
-        node.submit_messages(0, &[create_message("producer", 1, "payload")], Cursor::default());
-        node.run_for(Duration::from_millis(1900));
-        let requests = node.sent.iter().filter(|(peer, message)| {
-            *peer == Some(NodeId(9)) && matches!(message, PeerMessage::NumberCheck(_))
-        });
-        requests.count()
-    });
-    assert_eq!(request_counts, [6, 3]);
-}
-
-#[test]
 fn repeated_acks_do_not_keep_an_idle_node_scanning() {
     let fixture = Fixture::new();
     let timeout_counts = [false, true].map(|is_repeated| {

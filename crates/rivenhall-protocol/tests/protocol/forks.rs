@@ -8,9 +8,7 @@ fn create_forked_cluster(fixture: &Fixture, payloads: [&str; 4]) -> Cluster {
     let create_batch = |payload| fixture.create_chain(0, 1, payload).remove(0);
     let evidence = Evidence::new(&create_batch("a").header, &create_batch("b").header).unwrap();
     let mut cluster = Cluster::new(fixture);
-    cluster.nodes[0].has_scripted_checks = true;
     cluster.nodes[0].submit_numbers(1, 1..=1, payloads[0]);
-    cluster.nodes[0].has_scripted_checks = false;
     for (node, payload) in cluster.nodes.iter_mut().zip(payloads) {
         if node.id != NodeId(0) {
             node.receive_batches([&create_batch(payload)]);
@@ -21,7 +19,7 @@ fn create_forked_cluster(fixture: &Fixture, payloads: [&str; 4]) -> Cluster {
 }
 
 fn create_sibling_fixture() -> Fixture {
-    Fixture::with_limits(4, 2, Limits { max_needed_digests: 32, ..Limits::default() })
+    Fixture::with_firms(4, 2)
 }
 
 /// Node 1 sends 100 messages.
@@ -101,15 +99,18 @@ fn get_entry(node: &Node, chain: u16) -> TipEntry {
     node.list_sent_acks().last().unwrap().get_entry(NodeId(chain))
 }
 
-/// Node 1 has sent a copy of the message that only the closing batch certifies.
+/// Node 1 gets a retry of the message that only the closing batch certifies.
 #[test]
-fn o7_message_below_a_closing_batch_is_linked_to_its_copy() {
+fn o7_message_below_a_closing_batch_is_not_sent_again() {
     let mut cluster = create_forked_cluster(&create_sibling_fixture(), ["a", "a", "a", "b"]);
     cluster.nodes.iter_mut().for_each(|node| node.sent.clear());
     cluster.nodes[1].submit_numbers(1, 1..=1, "a");
     cluster.run_for(SECOND / 4);
-    assert_eq!((cluster.list_sequences(0), cluster.list_sequences(1)), (vec![0; 4], vec![1; 4]));
+    assert_eq!((cluster.list_sequences(0), cluster.list_sequences(1)), (vec![0; 4], vec![0; 4]));
     cluster.run_for(30 * SECOND);
+    cluster.nodes[1].submit_numbers(2, 1..=1, "a");
+    cluster.run_for(SECOND);
+    assert!(matches!(cluster.nodes[1].take_events(2)[..], [SessionEvent::Compare(_)]));
     assert_eq!(cluster.list_sequences(0), [1; 4]);
     assert!(cluster.nodes.iter().all(|node| node.log.list_shown_fingerprints().len() == 1));
 }
@@ -222,8 +223,7 @@ fn o7_node_reports_a_forked_chain_only_if_it_has_not_recovered_since_the_fork() 
 #[test]
 #[should_panic(expected = "the sibling stops")]
 fn forked_chain_without_a_majority_stops_firm() {
-    let fixture =
-        Fixture::with_limits(7, 2, Limits { max_needed_digests: 32, ..Limits::default() });
+    let fixture = Fixture::with_firms(7, 2);
     let branches = ["a", "b"].map(|payload| fixture.create_chain(0, 1, payload).remove(0));
     let mut cluster = Cluster::new(&fixture);
     for (index, node) in cluster.nodes.iter_mut().enumerate().skip(1) {
@@ -231,8 +231,17 @@ fn forked_chain_without_a_majority_stops_firm() {
     }
     restart_node(&mut cluster.nodes[0]);
     cluster.run_for(30 * SECOND);
+    // O1: the sibling still owns its own namespace.
+    let unnamed = ProducerName::new_unnamed(1, [0; 16]).with_home_node(NodeId(1));
+    cluster.nodes[1].submit_messages(
+        1,
+        &[create_message(unnamed.as_str(), 1, "a")],
+        Cursor::default(),
+    );
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.list_sequences(1), [1; 7]);
     publish_on_sibling(&mut cluster);
-    assert_eq!(cluster.list_sequences(1), [100; 7], "the sibling stops");
+    assert_eq!(cluster.list_sequences(1), [101; 7], "the sibling stops");
 }
 
 #[test]

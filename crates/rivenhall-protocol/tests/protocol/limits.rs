@@ -1,4 +1,4 @@
-//! D1, D2 and D4: the expiry of unnamed producers, and the limits on digests and producers.
+//! D1, D2 and D4: the expiry of unnamed producers, and the limits on producers.
 
 use std::time::Duration;
 
@@ -103,47 +103,6 @@ fn d2_batch_cannot_use_a_producer_that_its_chain_has_expired() {
         &node,
         &draft_child().edit_header(|it| it.producer_expiry_unix_ms = 0).sign()
     ));
-}
-
-#[test]
-fn d4_sender_warns_and_then_refuses_until_its_silent_sibling_returns() {
-    let limits = Limits { max_needed_digests: 64, ..Limits::default() };
-    let mut cluster = Cluster::new(&Fixture::with_limits(4, 2, limits));
-    let (kind, holder) = (LimitKind::NeededDigests, Some(NodeId(1)));
-    let create_usage = |count| LimitUsage { chain: NodeId(0), kind, count, limit: 64, holder };
-    for (session, numbers) in [(1, 1..=16), (2, 17..=64)] {
-        let count = *numbers.end();
-        cluster.nodes[0].submit_numbers(session, numbers, "a");
-        // Together below the timeout of a takeover (O5).
-        run_without(&mut cluster, 1, 2 * SECOND);
-        assert_eq!(cluster.list_sequences(0), [count, 0, count, count]);
-        assert_eq!(
-            cluster.nodes[3].replica.status_view().get_status().warnings,
-            [Warning::Limit(create_usage(count))]
-        );
-    }
-    cluster.nodes[0].submit_numbers(3, 65..=65, "a");
-    let refusal = find_refusal(&mut cluster.nodes[0], 3);
-    assert_eq!(refusal, Some(RefusalReason::LimitReached(create_usage(64))));
-
-    cluster.run_for(10 * SECOND);
-    cluster.nodes[0].submit_numbers(4, 65..=65, "a");
-    cluster.run_for(SECOND);
-    assert_eq!(cluster.list_sequences(0), [65; 4]);
-    assert_eq!(cluster.nodes[3].replica.status_view().get_status().warnings, []);
-}
-
-#[test]
-fn d4_batch_above_the_digest_limit_is_acked_once_digests_are_released() {
-    let fixture = Fixture::with_limits(4, 2, Limits { max_needed_digests: 3, ..Limits::default() });
-    let (mut node, chain) = (Node::new(&fixture, 0), fixture.create_chain(2, 6, "a"));
-    node.receive_batches(&chain);
-    node.receive_certificate(&chain[..3]);
-    for mut node in node.list_restart_variants() {
-        assert_eq!(node.get_member(2).acked_height, Height(3));
-        node.receive_certified_batches(&[fixture.draft_first(3).set_dependency(2, 2).sign()]);
-        assert_eq!(node.get_member(2).acked_height, Height(5));
-    }
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::slice::from_ref;
 
 use crate::harness::*;
+use crate::tokens::create_token;
 
 fn create_observer() -> (Fixture, Node) {
     let fixture = Fixture::with_firms(7, 3);
@@ -77,22 +78,19 @@ fn d2_number_reused_within_a_chain_is_not_acked() {
 }
 
 #[test]
-fn d2_judges_by_the_causal_past_and_the_firm() {
+fn o2_recipient_of_a_token_reuses_no_number_of_its_firm() {
     let (fixture, mut node) = create_observer();
-    node.receive_certified_batches(&fixture.create_chain(3, 2, "a"));
-    let create_copy = |sender, dependency, number| {
-        fixture
-            .draft_first(sender)
-            .set_dependency(3, dependency)
-            .add_message(create_message("p", number, "a"))
-            .sign()
-    };
+    let first = create_first_batch(&fixture, 3, 1..=2);
+    let producer = fixture.draft_child(&first).sign_transfer(create_token("p"), 4);
+    let namespace = fixture.draft_child(&producer).sign_transfer(Token::FirmNamespace, 5);
+    node.receive_certified_batches(&[first, producer, namespace]);
     for node in node.list_restart_variants() {
-        assert!(is_acked(&node, &create_copy(4, 0, 1)));
-        assert!(!is_acked(&node, &create_copy(4, 1, 1)));
-        assert!(is_acked(&node, &create_copy(4, 1, 2)));
-        assert!(!is_acked(&node, &create_copy(4, 2, 1)));
-        assert!(is_acked(&node, &create_copy(6, 2, 1)));
+        for (sender, number, expected) in [(4, 2, false), (4, 3, true), (5, 1, false), (6, 1, true)]
+        {
+            let draft = fixture.draft_first(sender).set_dependency(3, 3);
+            let batch = draft.add_message(create_message("p", number, "a")).sign();
+            assert_eq!(is_acked(&node, &batch), expected, "node {sender}, number {number}");
+        }
     }
 }
 
@@ -178,52 +176,14 @@ fn d3_copy_that_is_delivered_after_the_ack_is_linked_too() {
 }
 
 #[test]
-fn d2_number_whose_digest_is_released_cannot_be_reused() {
-    let (fixture, mut node) = create_observer();
-    node.receive_certified_batches(&[create_first_batch(&fixture, 3, 1..=200)]);
-    let releasing = [4, 5].map(|sender| fixture.draft_first(sender).set_dependency(3, 1).sign());
-    releasing.iter().for_each(|batch| node.receive_certified_batches(from_ref(batch)));
-    let nodes = node.list_restart_variants();
-    for (number, expected) in [(200, false), (201, true)] {
-        let message = create_message("p", number, "a");
-        let batch = fixture.draft_child(&releasing[1]).add_message(message).sign();
-        assert!(nodes.iter().all(|node| is_acked(node, &batch) == expected));
-    }
-}
-
-#[test]
-fn d4_needed_fingerprints_are_not_in_the_state() {
-    let (fixture, mut node) = create_observer();
-    node.receive_certified_batches(&[create_first_batch(&fixture, 3, 1..=200)]);
-    assert!(node.replica.durable_state().encode().len() < 200 * size_of::<Digest>());
-    node.receive_certified_batches(&[create_first_batch(&fixture, 5, 1..=200)]);
-    assert_eq!(list_duplicates(&node), [(1, "3:1".into(), 200)]);
-}
-
-#[test]
-fn d4_idle_nodes_of_the_firm_answer_a_non_empty_batch_with_one_empty_batch() {
-    let mut cluster = Cluster::new(&Fixture::with_firms(4, 3));
-    cluster.nodes[0].submit_numbers(1, 1..=200, "a");
-    cluster.run_for(20 * SECOND);
-    for node in &cluster.nodes {
-        assert_eq!(
-            [0, 1, 2, 3].map(|chain| node.get_member(chain).delivered_height.0),
-            [1, 1, 1, 0]
-        );
-    }
-}
-
-#[test]
 fn d5_unnamed_producer_skips_no_number() {
     let (fixture, mut node) = create_observer();
     let name = ProducerName::new_unnamed(1, [0; 16]);
-    let [first, second] = [(3, 1), (4, 2)].map(|(sender, number)| {
-        fixture.draft_first(sender).add_message(create_message(name.as_str(), number, "a")).sign()
-    });
-    node.receive_batches([&second]);
-    assert!(!is_acked(&node, &second));
-    node.receive_certified_batches(&[first]);
-    assert!(is_acked(&node, &second));
+    let create_numbered = |number| create_message(name.as_str(), number, "a");
+    let first = fixture.draft_first(3).add_message(create_numbered(1)).sign();
+    node.receive_certified_batches(from_ref(&first));
+    let children = [2, 3].map(|it| fixture.draft_child(&first).add_message(create_numbered(it)));
+    assert_eq!(children.map(|child| is_acked(&node, &child.sign())), [true, false]);
 }
 
 #[test]
@@ -240,7 +200,8 @@ fn d5_requirement_is_met_first_even_if_the_sender_omits_the_dependency() {
             assert!(!is_acked(&node, &batch));
             let mut certified = node.clone();
             node.receive_certificate(&orders);
-            assert!(is_acked(&node, &batch));
+            // O2: the sibling lacks the token too.
+            assert_eq!(is_acked(&node, &batch), sender == 6);
 
             certified.receive_certificate(from_ref(&batch));
             certified.receive_certificate(&orders);

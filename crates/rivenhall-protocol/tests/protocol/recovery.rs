@@ -413,95 +413,6 @@ fn g4_disk_loss_ends_every_abandonment() {
     }
 }
 
-/// Once a second, each of `peers` says that it has deleted nothing.
-fn receive_empty_offers(node: &mut Node, peers: &[u16], second_count: usize) {
-    let heights = Position::zeroed(4);
-    let offer = PeerMessage::Snapshot(
-        SnapshotMessage::Offer(SnapshotOffer {
-            floor: heights.clone(),
-            deleted: heights.clone(),
-            is_missing_shards: false,
-            released: heights.clone(),
-            release_proof: None,
-            stable: heights.clone(),
-            released_by_all: heights,
-        })
-        .into(),
-    );
-    for _ in 0..second_count {
-        peers.iter().for_each(|&peer| node.handle_frame(peer, &offer));
-        node.run_for(SECOND);
-    }
-}
-
-/// Node 0 has a consumer and an empty disk. It had released a batch of chain 1, which `claimants`
-/// say that they have delivered, and which nobody sends. It has a certified batch of chain 2.
-fn start_recovery_behind_release(claimants: &[u16], is_rejoining: bool) -> Node {
-    let fixture = Fixture::new();
-    let consumers = [ConsumerName::default()].into();
-    let mut node = Node::with_settings(
-        &fixture,
-        0,
-        Settings { consumers, is_rejoining, ..Settings::default() },
-    );
-    node.restore_disk(0, true);
-    let released = fixture.create_chain(1, 1, "a").remove(0);
-    node.receive_frame(1, &fixture.sign_ack(0, 9, &[&released], &[&released]));
-    for &peer in claimants {
-        node.receive_frame(peer, &fixture.sign_ack(peer, 9, &[&released], &[&released]));
-    }
-    node.receive_certified_batches(&fixture.create_chain(2, 1, "a"));
-    node
-}
-
-#[test]
-fn g7_unreleased_batch_waits_for_offers_and_then_until_catch_up_has_failed() {
-    let mut node = start_recovery_behind_release(&[1, 2], false);
-    let steps = [(&[1][..], 40), (&[1, 2], 20), (&[1, 2], 50)];
-    let heights = steps.map(|(peers, second_count)| {
-        receive_empty_offers(&mut node, peers, second_count);
-        node.get_member(2).delivered_height.0
-    });
-    assert_eq!(heights, [0, 0, 1]);
-}
-
-#[test]
-fn g7_nothing_waits_during_a_rejoin_or_for_a_release_that_no_honest_peer_has_delivered() {
-    for (claimants, is_rejoining) in [(&[1, 2][..], true), (&[1], false)] {
-        let mut node = start_recovery_behind_release(claimants, is_rejoining);
-        receive_empty_offers(&mut node, &[1, 2], 2);
-        assert_eq!(node.get_member(2).delivered_height, Height(1), "{claimants:?}");
-    }
-}
-
-#[test]
-fn g7_unsent_batch_waits_only_for_a_large_backlog_and_until_catch_up_has_failed() {
-    for (capacity_bytes, claimant_count, expected) in
-        [(1 << 30, 2, [0, 1]), (1 << 40, 2, [1, 1]), (1 << 30, 1, [1, 1])]
-    {
-        let fixture = Fixture::with_firms(4, 2);
-        let consumers = [ConsumerName::default()].into();
-        let mut node =
-            Node::with_settings(&fixture, 0, Settings { consumers, ..Settings::default() });
-        node.submit_numbers(1, 1..=1, "a");
-        let unsent = node.list_sent_batches(None).remove(0);
-        node.restore_disk(node.log.records.len(), false);
-        let disk = DiskUsage { capacity_bytes, free_bytes: capacity_bytes, ..DiskUsage::default() };
-        node.replica.handle_maintenance(node.now, MaintenanceReport { disk, ..Default::default() });
-        let backlog = fixture.create_chain(1, 300, "a").pop().unwrap();
-        for (index, peer) in [2, 3].into_iter().enumerate() {
-            let delivered = Vec::from_iter((index < claimant_count).then_some(&backlog));
-            node.handle_frame(peer, &fixture.sign_ack(peer, 9, &[&unsent, &backlog], &delivered));
-        }
-        node.receive_certificate(slice::from_ref(&unsent));
-        let heights = [20, 50].map(|second_count| {
-            receive_empty_offers(&mut node, &[2, 3], second_count);
-            node.get_member(0).delivered_height.0
-        });
-        assert_eq!(heights, expected, "{capacity_bytes} bytes, {claimant_count} claimants");
-    }
-}
-
 #[test]
 fn s2_intact_disks_resume_after_more_than_f_nodes_have_run_on_empty_ones() {
     let (mut cluster, _) = create_cluster_with_history(&Fixture::new());
@@ -596,33 +507,6 @@ fn g4_restored_consumer_without_a_commit_holds_what_was_released_during_its_aban
     }
 }
 
-/// Nodes 0 and 1 are one firm. Only what `f + 1` peers have counted within the node's heights counts.
-#[test]
-fn d3_node_adopts_the_conflicts_that_it_has_skipped() {
-    let fixture = Fixture::with_firms(4, 2);
-    let create_counts = |entries: [(u64, u64); 2]| {
-        let entries = entries.into_iter().chain([(0, 0); 2]);
-        let counts = entries.map(|(height, count)| (Height(height), count));
-        RecoveryMessage::Conflicts(counts.collect())
-    };
-    let count_conflicts =
-        |node: &Node| node.get_member(0).conflict_count + node.get_member(1).conflict_count;
-    let mut node = Node::new(&fixture, 3);
-    node.receive_frame(0, &create_counts([(0, u64::MAX), (0, 1)]));
-    node.receive_frame(1, &create_counts([(1, 2), (0, 3)]));
-    assert_eq!(count_conflicts(&node), 0);
-    node.receive_certified_batches(&fixture.create_chain(0, 1, "a"));
-    node.receive_frame(2, &create_counts([(1, 5), (0, 0)]));
-    for mut node in node.list_restart_variants() {
-        assert_eq!(count_conflicts(&node), 5);
-        node.receive_frame(2, &RecoveryMessage::Request { nonce: 0 });
-        let is_counts = |message: &PeerMessage| {
-            matches!(message, PeerMessage::Recovery(RecoveryMessage::Conflicts(_)))
-        };
-        assert!(node.sent.iter().any(|(_, message)| is_counts(message)));
-    }
-}
-
 /// The digest is attested at once, and the body is still in transit after 15 s.
 #[test]
 fn g5_requests_for_a_slow_chunk_back_off() {
@@ -656,4 +540,25 @@ fn g5_requests_for_a_slow_chunk_back_off() {
         matches!(**message, SnapshotMessage::Request { is_body_needed: true, .. }).then_some(())
     });
     assert!((2..=5).contains(&requests.len()), "{} requests for the body", requests.len());
+}
+
+/// Once a second, each of `peers` says that it has deleted nothing.
+fn receive_empty_offers(node: &mut Node, peers: &[u16], second_count: usize) {
+    let heights = Position::zeroed(4);
+    let offer = PeerMessage::Snapshot(
+        SnapshotMessage::Offer(SnapshotOffer {
+            floor: heights.clone(),
+            deleted: heights.clone(),
+            is_missing_shards: false,
+            released: heights.clone(),
+            release_proof: None,
+            stable: heights.clone(),
+            released_by_all: heights,
+        })
+        .into(),
+    );
+    for _ in 0..second_count {
+        peers.iter().for_each(|&peer| node.handle_frame(peer, &offer));
+        node.run_for(SECOND);
+    }
 }

@@ -235,29 +235,6 @@ fn node_acks_only_batches_whose_quorums_have_space_and_delivers_them_all() {
     assert_eq!(node.get_member(1).delivered_height.0, acked_height);
 }
 
-#[test]
-fn node_acks_no_messages_of_a_chain_whose_digests_exceed_its_quota() {
-    let fixture = Fixture::new();
-    let mut node = Node::new(&fixture, 0);
-    let report_digests = |node: &mut Node, size_bytes| {
-        let (capacity_bytes, free_bytes) = (CAPACITY_BYTES, CAPACITY_BYTES / 2);
-        let disk = DiskUsage { capacity_bytes, free_bytes, ..DiskUsage::default() };
-        let digest_bytes = vec![0, size_bytes, 1000, 0];
-        let report = MaintenanceReport { disk, digest_bytes, ..MaintenanceReport::default() };
-        node.replica.handle_maintenance(node.now, report);
-        node.run_for(SECOND);
-    };
-    report_digests(&mut node, CAPACITY_BYTES / 3);
-    let chain = fixture.create_chain(1, 3, "payload");
-    node.receive_batches(chain.iter().chain(&fixture.create_chain(2, 3, "payload")));
-    assert_eq!([1, 2].map(|chain| node.get_acked_tip(chain).height.0), [0, 3]);
-    node.receive_certificate(&chain[..1]);
-    assert_eq!(node.list_delivered(), [(1, 1)]);
-
-    report_digests(&mut node, 0);
-    assert_eq!(node.get_acked_tip(1).height, Height(3));
-}
-
 /// One of 64 senders has 50 MB/s of payload in flight for 400 ms, with a budget of 6 GiB.
 #[test]
 fn share_of_the_disk_does_not_narrow_the_window_of_the_reference_burst() {

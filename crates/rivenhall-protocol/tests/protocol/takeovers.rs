@@ -47,7 +47,7 @@ fn create_cluster_after_failover() -> Cluster {
     run_without(&mut cluster, 0, SECOND / 2 - STEP);
     assert_eq!(count_takeovers(&cluster.nodes[1]), 0);
     run_without(&mut cluster, 0, 4 * STEP);
-    assert!(has_receipt(&mut cluster.nodes[1], 1), "the failover waits for the lease");
+    assert!(has_receipt(&mut cluster.nodes[1], 1), "the failover waits beyond the handover");
     assert_eq!(list_signers(&cluster.nodes[1]), [0, 1]);
     cluster
 }
@@ -310,7 +310,12 @@ fn o5_responding_sibling_and_other_producers_cause_no_takeover() {
     let mut cluster = create_cluster(4, 2);
     cluster.nodes[1].submit_numbers(1, 2..=2, "b");
     cluster.run_for(10 * SECOND);
-    cluster.nodes[1].submit_messages(2, &[create_message("other", 1, "c")], Cursor::default());
+    let unnamed = ProducerName::new_unnamed(1, [0; 16]).with_home_node(NodeId(1));
+    cluster.nodes[1].submit_messages(
+        2,
+        &[create_message(unnamed.as_str(), 1, "c")],
+        Cursor::default(),
+    );
     run_without(&mut cluster, 0, 30 * SECOND);
     assert!(has_receipt(&mut cluster.nodes[1], 1) && has_receipt(&mut cluster.nodes[1], 2));
     assert_eq!(count_takeovers(&cluster.nodes[1]), 0);
@@ -357,14 +362,14 @@ fn o5_timeouts_double_so_that_a_starved_sibling_causes_no_series_of_takeovers() 
 }
 
 #[test]
-fn o5_handovers_keep_a_dead_sibling_from_stopping_its_firm() {
-    let limits = Limits { max_needed_digests: 64, ..Limits::default() };
-    let mut cluster = Cluster::new(&Fixture::with_limits(4, 2, limits));
+fn o5_one_handover_keeps_a_dead_sibling_from_stopping_its_firm() {
+    let mut cluster = Cluster::new(&Fixture::with_firms(4, 2));
     for round in 0..40 {
         cluster.nodes[1].submit_numbers(1, round * 8 + 1..=round * 8 + 8, "a");
         run_without(&mut cluster, 0, 2 * SECOND);
     }
     assert_eq!(cluster.list_sequences(1)[1..], [320; 3]);
+    assert_eq!(count_takeovers(&cluster.nodes[1]), 1);
     cluster.run_for(20 * SECOND);
     assert_eq!(cluster.nodes[0].replica.phase(), Phase::Active);
 }
@@ -380,9 +385,9 @@ fn o5_reported_batch_is_fetched_at_once() {
     assert_eq!(node.list_requests(FetchKind::Batches).first(), Some(&(2, 1..=1)));
 }
 
-/// The handover has ended only what was granted before it.
+/// The handover has moved only what the chain owned before it.
 #[test]
-fn o5_reopened_node_keeps_its_new_lease() {
+fn o5_reopened_node_keeps_its_new_token() {
     let mut cluster = create_cluster_after_failover();
     cluster.run_for(7 * SECOND);
     cluster.nodes[0].submit_numbers(2, 3..=3, "c");
@@ -417,16 +422,16 @@ fn o4_opening_waits_for_reports_that_its_parent_covers() {
     }
 }
 
-/// Its peers have ended the lease at the opening, and may grant the producer to the sibling.
+/// A node's own opening moves no token.
 #[test]
-fn o6_idle_stream_stays_open_and_loses_its_lease() {
+fn o6_idle_stream_stays_open_and_keeps_its_token() {
     let fixture = Fixture::with_firms(4, 2);
     let mut cluster = create_cluster(4, 2);
     cluster.nodes[0].receive_frame(1, &fixture.announce_writer(0, 0, 1));
     cluster.run_for(4 * STEP);
     assert_eq!(list_signers(&cluster.nodes[0]), [0, 0]);
     cluster.nodes[0].submit_numbers(1, 2..=2, "b");
-    assert_eq!(cluster.nodes[0].get_member(0).stored_height, Height(2));
+    assert_eq!(cluster.nodes[0].get_member(0).stored_height, Height(3));
     cluster.run_for(STEP);
     assert!(has_receipt(&mut cluster.nodes[0], 1));
 }
@@ -465,7 +470,7 @@ fn o5_overdue_announcement_has_a_backoff_only_while_its_signer_is_connected() {
 fn o5_expired_producer_causes_a_takeover_only_of_a_disconnected_sibling() {
     let fixture = Fixture::with_limits(4, 2, Limits { max_producers: 16, ..Limits::default() });
     let mut cluster = Cluster::new(&fixture);
-    let producer = ProducerName::new_unnamed(1, [0; 16]);
+    let producer = ProducerName::new_unnamed(1, [0; 16]).with_home_node(NodeId(1));
     cluster.nodes[1].submit_messages(
         1,
         &[create_message(producer.as_str(), 1, "a")],

@@ -2,7 +2,7 @@
 
 use crate::harness::*;
 
-fn create_token(producer: &str) -> Token {
+pub(crate) fn create_token(producer: &str) -> Token {
     Token::Producer(ProducerKey::new(producer))
 }
 

@@ -6,9 +6,9 @@ use rivenhall_protocol::{
     AckStatement, Delivery, Height, NodeId, Quorum, Record, Tip, TipEntry, VerifiedCertificate,
 };
 
-use super::batches;
 use super::history::History;
 use super::log_model::LogModel;
+use super::{batches, numbers};
 use crate::describe::describe_batch;
 
 pub(super) fn check_quorum(history: &mut History, log: &LogModel, quorum: &Quorum) {
@@ -87,14 +87,12 @@ pub(super) fn check_delivery(
         "B5: node {node} delivers {}, which only the honest nodes {ackers:?} have acked",
         describe_batch(&header)
     );
-    assert!(
-        delivery.conflict_count == 0 && delivery.duplicates.is_empty(),
-        "O2: {} reuses a number",
-        describe_batch(&header)
-    );
     batches::check_causal_past(history, (node, &log.delivered), &known.batch, "B5");
     match history.get_delivered(chain, height) {
-        None => history.chains[chain.index()].push(header.digest()),
+        None => {
+            numbers::check_next_numbers(history, batch);
+            history.chains[chain.index()].push(header.digest());
+        }
         Some(first) => assert!(
             *first.header() == header,
             "P2: node {node} delivers {}, and another has delivered {}",

@@ -30,7 +30,7 @@ pub(crate) use self::answers::{check_certificate, check_conflict, check_receipt,
 pub(crate) use self::freshness::ReceivedAcks;
 pub(crate) use self::history::History;
 pub(crate) use self::log_model::LogModel;
-pub(crate) use self::numbers::{record_receipt, record_submission};
+pub(crate) use self::numbers::{get_receipt_number, record_receipt, record_submission};
 pub(crate) use self::progress::start_progress_check;
 pub(crate) use self::recovery::list_witnesses;
 pub(crate) use self::retention::{
@@ -98,6 +98,9 @@ pub(crate) fn check_step(world: &mut World, id: ProcessId) {
     {
         let status = process.replica.status_view().get_status();
         memory::check_memory(world, &process.replica, &status);
+        if !world.config.fault_duration.is_zero() {
+            numbers::check_owners(&mut world.history, process.replica.durable_state());
+        }
         statements::check_accusations(world, &status);
         freshness::check_freshness(world, id);
     }
@@ -162,8 +165,8 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
             {
                 batches::check_own_batch(history, log, batch);
                 shown::check_own_header(history, machine, batch.header());
-                coverage.add_events("D4: empty batch sent", batch.body().is_empty().into());
-                numbers::check_sent_numbers(world, batch);
+                coverage.add_events("O9: empty batch sent", batch.body().is_empty().into());
+                numbers::check_accepted(world, batch);
             }
         }
         Record::Ack(ack) if ack.signer() == log.node() => {
@@ -187,6 +190,10 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
                     .add_events("O5: handover delivered during a recovery", is_recovering.into());
                 coverage.add_events("O7: closing handover delivered", header.is_closing().into());
             }
+            if let Some(known) = known.filter(|_| !config.is_faulty(delivery.chain)) {
+                let batch = known.batch.clone();
+                numbers::check_accepted(world, &batch);
+            }
         }
         Record::Skip(skip) => {
             coverage.count("G5: chain skips to a snapshot");
@@ -199,9 +206,8 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
             assert!(config.is_faulty(signer), "B7, O7: evidence accuses the honest node {signer}");
             if !config.is_faulty(evidence.sender()) {
                 coverage.count("O7: honest node's chain forked by its sibling");
+                history.stopped_firms.insert(history.committee.firm_name(signer).into());
             }
-            // O7: a fork without a majority keeps that chain's tokens until it is sealed.
-            history.stopped_firms.insert(history.committee.firm_name(signer).into());
         }
         Record::Recovery(RecoveryRecord::Completion) => {
             coverage.count("S5: recovery completed");

@@ -6,9 +6,9 @@
 
 use std::time::Duration;
 
-use rivenhall_protocol::{Height, Position};
+use rivenhall_protocol::{Height, Position, Token};
 
-use crate::clients::start_producer;
+use crate::clients::{Producer, start_producer};
 use crate::describe::describe_heights;
 use crate::liar::Behavior;
 use crate::world::{World, trace};
@@ -75,13 +75,22 @@ fn find_unresolved_producer(world: &World) -> Option<String> {
             stopped_firms.insert(world.committee.firm_name(machine.node).into());
         }
     }
+    let is_stopped = |it: &Producer| stopped_firms.contains(&it.firm) || awaits_seal(world, it);
     let producers = world.producers.iter().enumerate();
-    let mut producers =
-        producers.filter(|(_, it)| !it.depends_on(&stopped_firms, &world.producers));
+    let mut producers = producers.filter(|(_, it)| !it.depends_on(&is_stopped, &world.producers));
     producers.find_map(|(index, producer)| {
         let (name, number) = (&producer.name, producer.find_unresolved_number()?);
         Some(format!("P6: producer {index} ({name}) has no outcome for number {number}"))
     })
+}
+
+/// O7: whether a forked chain owns the producer's next token. Without a majority on one branch, only
+/// a seal frees it.
+fn awaits_seal(world: &World, producer: &Producer) -> bool {
+    let Some(number) = producer.find_unresolved_number() else { return false };
+    let (token, node) = (Token::from_message(producer.name.to_key(), number), producer.nodes[0]);
+    let state = &world.machines[node.index()].log.replayed_state;
+    state.evidence().any(|it| Some(it.sender()) == state.find_owner(token))
 }
 
 fn find_lagging_node(world: &World, target: &Position) -> Option<String> {

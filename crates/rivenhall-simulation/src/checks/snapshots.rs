@@ -7,8 +7,8 @@ use super::log_model::LogModel;
 use crate::coverage::Coverage;
 
 /// The node moves forward to a delivered batch that one of its acks has released, or to any with
-/// `--rejoin`. The later checks of D2, D3 and D5 show whether the snapshot's producers and
-/// fingerprints are right.
+/// `--rejoin`. The later checks of O2, O9 and D5 show whether the snapshot's producers and
+/// owners are right.
 pub(super) fn check_skip(
     history: &mut History,
     log: &LogModel,

@@ -72,6 +72,7 @@ pub(crate) fn start_clients(world: &mut World) {
 fn start_honest_producer(world: &mut World, name: ProducerName, message_count: u64) {
     let mut nodes: Vec<_> = world.list_honest_machines().map(|it| it.node).collect();
     let node = *nodes.choose(&mut world.random).expect("most nodes are honest");
+    let name = if world.random.random_bool(0.8) { name.with_home_node(node) } else { name };
     nodes.retain(|&other| world.committee.firm_name(other) == world.committee.firm_name(node));
     start_producer(world, name, nodes, message_count);
 }
@@ -83,7 +84,7 @@ pub(crate) fn start_faulty_producer(world: &mut World, node: NodeId) {
     start_producer(world, name, vec![node], message_count);
 }
 
-/// Producers of one firm that share a name send two contents under one number.
+/// Producers of one firm that share a name compete for its numbers.
 fn draw_producer_name(world: &mut World) -> ProducerName {
     let name = match world.random.random_range(0..5) {
         0 => return create_unnamed_producer(world),

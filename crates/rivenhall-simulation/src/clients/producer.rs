@@ -1,7 +1,6 @@
 //! A publishing application. It retries through any of its nodes, often while the first attempt is
 //! still in progress, and sometimes restarts without its latest receipts.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -23,8 +22,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Producer {
     pub(crate) name: ProducerName,
-    firm: String,
-    nodes: Vec<NodeId>,
+    pub(crate) firm: String,
+    pub(crate) nodes: Vec<NodeId>,
     /// Whether it publishes through a faulty node, and is therefore promised nothing.
     is_faulty: bool,
     /// It still retries during the fault phase, since another node may not have expired it.
@@ -56,6 +55,8 @@ struct Attempt {
     next_submitted_number: u64,
     next_receipt_number: u64,
     progressed_at: Duration,
+    /// O8: the highest number that had a receipt at the start.
+    used_number: u64,
 }
 
 impl Producer {
@@ -65,8 +66,12 @@ impl Producer {
             .then_some(self.resolved_number + 1)
     }
 
-    /// Whether it waits for one of `firms`, directly or through the requirement of its next message.
-    pub(crate) fn depends_on(&self, firms: &BTreeSet<String>, producers: &[Producer]) -> bool {
+    /// Whether `is_stopped` holds for it, or for a producer that its next message requires.
+    pub(crate) fn depends_on(
+        &self,
+        is_stopped: &impl Fn(&Self) -> bool,
+        producers: &[Producer],
+    ) -> bool {
         let next = self.instructions.get(self.resolved_number as usize);
         let is_blocked = |required: &Requirement| {
             producers.iter().any(|it| {
@@ -74,10 +79,10 @@ impl Producer {
                     && it.resolved_number < required.producer_sequence.min(it.created_count())
                     && it.get_instruction(it.resolved_number + 1).index
                         < next.map_or(0, |it| it.index)
-                    && it.depends_on(firms, producers)
+                    && it.depends_on(is_stopped, producers)
             })
         };
-        firms.contains(&self.firm) || next.is_some_and(|it| it.requires.iter().any(is_blocked))
+        is_stopped(self) || next.is_some_and(|it| it.requires.iter().any(is_blocked))
     }
 
     fn created_count(&self) -> u64 {
@@ -256,12 +261,14 @@ fn start_attempt(world: &mut World, index: usize) -> Option<Attempt> {
     // D1: the predecessor is then either on its way through another node, or missing.
     let is_skipping = !world.is_healed() && world.random.random_bool(0.05);
     let first_number = producer.resolved_number + 1 + u64::from(is_skipping);
+    let used_number = checks::get_receipt_number(world, producer.nodes[0], &producer.name);
     (first_number <= producer.created_count()).then(|| Attempt {
         process,
         session: SessionId(world.random.random()),
         next_submitted_number: first_number,
         next_receipt_number: first_number,
         progressed_at: world.now,
+        used_number,
     })
 }
 
@@ -304,7 +311,7 @@ fn submit_messages(world: &mut World, index: usize) {
         let producer = &world.producers[index];
         let (name, fingerprint) =
             (producer.name.clone(), producer.get_instruction(number).fingerprint);
-        checks::record_submission(world, process.machine, name, number, fingerprint);
+        checks::record_submission(world, process.machine, &name, number, fingerprint);
     }
     trace!(world, "producer {index} submits {numbers:?} to machine {}", process.machine);
     world.schedule_task(process, Duration::ZERO, move |world| {
@@ -377,6 +384,15 @@ fn handle_receipt(world: &mut World, index: usize, machine: usize, receipt: &Rec
 
 fn handle_refusal(world: &mut World, index: usize, machine: usize, refusal: Refusal) {
     trace!(world, "producer {index} is refused by machine {machine}: {refusal:?}");
+    let Producer { name, is_faulty, attempt, .. } = &world.producers[index];
+    let names_number = matches!(
+        refusal.reason,
+        RefusalReason::SequenceGap | RefusalReason::SequenceConflict { .. }
+    );
+    // An unnamed producer's numbers may be forgotten.
+    if let Some(attempt) = attempt.filter(|_| names_number && name.is_named() && !is_faulty) {
+        assert!(attempt.used_number < refusal.next_number, "O8: stale {refusal:?} of {name}");
+    }
     end_attempt(world, index);
     let counter = match refusal.reason {
         RefusalReason::SequenceConflict { .. } => {
@@ -403,7 +419,7 @@ fn handle_refusal(world: &mut World, index: usize, machine: usize, refusal: Refu
         RefusalReason::LimitReached(_) => "D4: refusal, limit reached",
         RefusalReason::MissingMessage(_) => "D5: refusal, `after` not delivered",
         RefusalReason::MissingRequirement(_) => "D5: refusal, requirement not delivered",
-        RefusalReason::NumberUnconfirmed => "D6: refusal, number unconfirmed",
+        RefusalReason::NumberUnconfirmed => "O8: refusal, number unconfirmed",
         RefusalReason::Overloaded => "P7: refusal, overloaded",
         _ => "producer: refusal, node unavailable",
     };

@@ -134,7 +134,7 @@ fn apply_batch(world: &mut World, index: usize, delivered: &DeliveredBatch) -> O
             (false, true) => panic!("P6: message {id} is hidden from subscriber {index}"),
             _ if subscriber.cursor.covers(id) => continue,
             (true, true) => coverage.count("D3: message shown"),
-            (false, false) => coverage.count("D3: duplicate hidden"),
+            (false, false) => panic!("O2: message {id} is a copy"),
         }
         subscriber.cursor.advance(id);
         if !is_healed && random.random_bool(subscriber.move_probability) {

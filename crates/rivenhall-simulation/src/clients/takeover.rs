@@ -1,5 +1,5 @@
-//! D7: a second instance continues a producer on a sibling, while the first one's stream stays open
-//! and holds a lease. After each receipt of the second, the first sends other content up to that number.
+//! O3: a second instance continues a producer on a sibling, while the first one's stream stays open
+//! and lags. After each receipt of the second, the first sends other content up to that number.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -64,11 +64,11 @@ pub(super) fn handle_session_event(world: &mut World, stream: Stream, event: Ses
         let number = receipt.producer_sequence;
         checks::record_receipt(world, stream.0.machine, name.clone(), &receipt);
         if stream != old_stream && number > old_number {
-            world.coverage.count("D7: old stream sends a number that has a receipt");
+            world.coverage.count("O3: old stream sends a number that has a receipt");
             world.takeovers[index].old_number = number;
             submit_numbers(world, index, old_stream, old_number + 1..=number);
         } else if number == 1 && !world.is_healed() {
-            // The lease matters only while its holder lacks the sibling's messages.
+            // The first node learns late of the sibling's request, takeover and messages.
             let arrival_at = world.now + world.random.random_range(Duration::ZERO..SECOND);
             for links in &mut world.network.links {
                 let link = &mut links[old_stream.0.machine];
@@ -119,7 +119,7 @@ fn submit_numbers(world: &mut World, index: usize, stream: Stream, numbers: Rang
         };
         let fingerprint = message.compute_fingerprint(world.committee.firm_name(node));
         world.history.after_cursors.insert(fingerprint, Cursor::default());
-        checks::record_submission(world, process.machine, name.clone(), number, fingerprint);
+        checks::record_submission(world, process.machine, &name, number, fingerprint);
     }
     let submission = builder.finish().expect("`numbers` is not empty");
     world.schedule_task(process, Duration::ZERO, move |world| {

@@ -22,7 +22,7 @@ pub(super) fn start_liars(world: &mut World) {
     // These two together are what can fork a chain.
     chosen.extend(random.random_bool(0.25).then_some(Behavior::Equivocate));
     chosen.extend(random.random_bool(0.5).then_some(Behavior::AckEverything));
-    let takeovers = [Behavior::RepeatTakeovers, Behavior::ForkHandover];
+    let takeovers = [Behavior::RepeatTakeovers, Behavior::ForkHandover, Behavior::HoardTokens];
     chosen.extend(takeovers.into_iter().filter(|_| random.random_bool(0.12)));
     // S4: an unackable opening obstructs a recovery, and few seeds have space for both within f.
     if config.faulty_nodes.len() < (config.node_count - 1) / 3 {

@@ -193,11 +193,12 @@ impl ChainForger {
         *newest > previous
     }
 
-    /// Each message has a new producer, so that none requires one that a recovery has replaced.
+    /// Each message has a new producer, so that none requires one that a recovery has replaced. It is
+    /// in the liar's own namespace (O1), and never expires.
     pub(super) fn insert_message(&mut self, requires: Vec<Requirement>, context: &mut Context) {
         self.producer_count += 1;
         let message = Message {
-            producer: &format!("liar-{}-{}", context.node, self.producer_count),
+            producer: &format!("~{}:{}-liar-{}", context.node, i64::MAX, self.producer_count),
             producer_sequence: 1,
             subject: "liar",
             requires: requires.into(),

@@ -42,8 +42,7 @@ define_behaviors! {
     SkipHeights,
     /// Sends other content under producer numbers that are in the batch's causal past.
     ReuseNumbers,
-    /// Sends other content under the numbers that another node of its firm is sending. Both
-    /// contents are certified.
+    /// Sends other content under the numbers that another node of its firm is sending.
     ConflictingContent,
     /// Acks to each peer whatever that peer has acked, and so both branches of a fork.
     AckEverything,
@@ -56,7 +55,7 @@ define_behaviors! {
     /// Names incarnations that were never announced, and omits those that were.
     FalseIncarnations,
     /// Tells a node that checks its disk or recovers that it holds and has acked nothing, or that a
-    /// chain is forked. Reports the lowest or highest possible number in a number check.
+    /// chain is forked.
     FalseReplies,
     /// Opens new incarnations on the lowest tips that it can collect, and so sends one height under
     /// two incarnations.
@@ -70,6 +69,8 @@ define_behaviors! {
     RepeatTakeovers,
     /// Takes over an honest sibling's chain, and sends the victims a second handover.
     ForkHandover,
+    /// Withholds its transfers of tokens, and keeps acking.
+    HoardTokens,
     /// Sends the victims no batch.
     SelectiveBatches,
     /// Sends the victims no ack.

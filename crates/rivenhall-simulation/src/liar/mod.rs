@@ -19,10 +19,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::RngExt;
 use rivenhall_protocol::{
-    Committee, Encoded, FetchKind, Header, NodeId, NumberCheck, PeerMessage, RangeResponse,
-    RecoveryMessage, SigningKey, SnapshotMessage,
+    Committee, Encoded, FetchKind, Header, NodeId, PeerMessage, RangeResponse, RecoveryMessage,
+    SigningKey, SnapshotMessage,
 };
 
 use self::acks::AckForger;
@@ -153,6 +152,11 @@ impl Liar {
         context.advance(now);
         noise.record_message(&message, context);
         match message {
+            // O5: the liar keeps acking, so only the timeout for a transfer ends this.
+            PeerMessage::Batch(batch)
+                if is_own_batch(batch.header(), context)
+                    && batch.token_transfers().is_some_and(|it| !it.is_empty())
+                    && context.should_lie(Behavior::HoardTokens) => {}
             PeerMessage::Batch(batch) if is_own_batch(batch.header(), context) => {
                 chain.handle_own_batch(peer, &batch, context);
             }
@@ -180,15 +184,6 @@ impl Liar {
             {
                 let response = RecoveryMessage::Response { nonce, statements: Arc::default() };
                 context.send_frame(peer, PeerMessage::Recovery(response).encode());
-            }
-            PeerMessage::NumberCheck(
-                NumberCheck::Response { round, mut numbers }
-                | NumberCheck::Denied { round, mut numbers, .. },
-            ) if context.should_lie(Behavior::FalseReplies) => {
-                let false_number = if context.rng.random() { 0 } else { u64::MAX };
-                numbers.iter_mut().for_each(|(_, number)| *number = false_number);
-                let response = NumberCheck::Response { round, numbers };
-                context.send_frame(peer, PeerMessage::NumberCheck(response).encode());
             }
             PeerMessage::RangeResponse(response) if context.should_lie(Behavior::WrongShards) => {
                 shards::send_wrong_shard(peer, response, context);

@@ -69,7 +69,7 @@ fn falsify_attestation(attestation: &mut Attestation, context: &mut Context) {
             let body = match attestation.chunk.part {
                 SnapshotPart::Headers => vec![0],
                 SnapshotPart::Producers { .. } => {
-                    [vec![chain_count as u8], vec![0; 3 * chain_count]].concat()
+                    [vec![chain_count as u8], vec![0; 3 * chain_count + 1]].concat()
                 }
                 SnapshotPart::Outlines { .. } => vec![0; 2],
             };

@@ -366,7 +366,7 @@ fn batch_of_which_a_chunk_holds_only_the_header_is_read_from_its_patch_or_fetche
     for (number, payload) in [(1, "acked at once"), (2, "intact"), (3, "damaged")] {
         cluster.publish(NODE, "producer-0", number..=number, |_| payload.into());
         cluster.now += Duration::from_millis(20);
-        cluster.nodes[0].advance_replica(cluster.now);
+        cluster.nodes[0].replica.advance(cluster.now);
     }
     cluster.run_until_delivered();
     cluster.publish_rounds(2);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rivenhall_protocol::{
-    CommitId, ConsumerName, Cursor, Holder, LimitKind, Limits, NodeId, RefusalReason, Settings,
+    CommitId, ConsumerName, Cursor, Holder, Limits, NodeId, RefusalReason, Settings,
 };
 use rivenhall_storage::{MemoryFileSystem, StoreOptions, prepare_store};
 
@@ -134,7 +134,7 @@ impl Cluster {
     fn publish_backlog_after_unsent_message(&mut self, node: NodeId) -> Cursor {
         self.run_until_ready();
         self.publish(node, "late", 1..=1, |_| vec![1]);
-        self.nodes[node.index()].advance_replica(self.now);
+        self.nodes[node.index()].replica.advance(self.now);
         self.isolate_node(node);
         let unsent = std::mem::take(&mut self.published);
         for number in 1..=3 * BUDGET_BYTES / PAYLOAD_BYTES {
@@ -279,28 +279,18 @@ fn carry_file_of_a_batch_above_the_segment_size_fits_beside_a_full_log() {
 }
 
 #[test]
-fn digests_of_an_abandoned_sibling_stop_only_its_firm_until_it_returns() {
+fn abandoned_sibling_keeps_nothing_of_its_firm_on_the_disk() {
     const BATCH_MESSAGES: u64 = 50;
-    let (sender, sibling, broker) = (NodeId(0), NodeId(2), NodeId(3));
+    let (sender, sibling) = (NodeId(0), NodeId(2));
     let mut cluster = Cluster::new(create_options(BUDGET_BYTES / 2));
     cluster.isolate_node(sibling);
     for index in [0, 1, 3] {
         let replica = &mut cluster.nodes[index].replica;
         replica.set_abandoned(CommitId(0), &Holder::Node(sibling), true).unwrap();
     }
-    let reason = (0..BUDGET_BYTES / 32).step_by(BATCH_MESSAGES as usize).find_map(|last| {
+    // The fingerprints of these messages alone would exceed the budget.
+    for last in (0..BUDGET_BYTES / 60).step_by(BATCH_MESSAGES as usize) {
         cluster.publish(sender, "payments", last + 1..=last + BATCH_MESSAGES, |_| Vec::new());
-        cluster.run_until_delivered();
-        cluster.nodes[0].replica.status_view().find_outage()
-    });
-    let Some(RefusalReason::LimitReached(usage)) = reason else { panic!("{reason:?}") };
-    assert_eq!((usage.kind, usage.holder), (LimitKind::DigestBytes, Some(sibling)));
-    // The limit also counts the fingerprints of the messages that are still in the log.
-    let digest_bytes = 32 * cluster.published.get(sender).0;
-    assert!(digest_bytes < usage.limit * 3 / 2, "{digest_bytes} bytes are needed at {usage:?}");
-
-    for number in 1..=BUDGET_BYTES / PAYLOAD_BYTES {
-        cluster.publish(broker, "quotes", number..=number, |_| vec![7; PAYLOAD_BYTES as usize]);
         cluster.run_until_delivered();
     }
     cluster.reconnect_node();

@@ -5,9 +5,8 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use rivenhall_protocol::{
-    CheckRound, CommitId, Committee, Cursor, Limits, Member, MessageId, NodeId, NumberCheck,
-    Outgoing, Output, PeerMessage, Replica, Sequence, SessionId, Settings, SigningKey,
-    SnapshotMessage, SnapshotOffer, SubmissionBuilder,
+    CommitId, Committee, Cursor, Limits, Member, MessageId, NodeId, Output, PeerMessage, Replica,
+    Sequence, SessionId, Settings, SigningKey, SnapshotMessage, SnapshotOffer, SubmissionBuilder,
 };
 use rivenhall_storage::{
     ArchiveBackend, ArchiveContext, ArchiveOptions, Archiver, Maintainer, MemoryArchive,
@@ -87,7 +86,6 @@ pub(crate) struct Node {
     pub(crate) file_system: MemoryFileSystem,
     pub(crate) groups: Vec<Group>,
     pub(crate) last_commit: Option<CommitId>,
-    unchecked_sessions: Vec<SessionId>,
 }
 
 pub(crate) struct Cluster {
@@ -198,8 +196,7 @@ impl Cluster {
             self.published.advance(MessageId { sender: node, sequence });
         }
         self.session_count += 1;
-        let Node { replica, unchecked_sessions, .. } = &mut self.nodes[node.index()];
-        unchecked_sessions.push(SessionId(self.session_count));
+        let replica = &mut self.nodes[node.index()].replica;
         replica.handle_submission(SessionId(self.session_count), builder.finish().unwrap());
     }
 
@@ -285,19 +282,12 @@ impl Cluster {
         self.now += Duration::from_millis(20);
         let mut frames = Vec::new();
         for (sender, node) in self.committee.node_ids().zip(&mut self.nodes) {
-            node.advance_replica(self.now);
+            node.replica.advance(self.now);
             node.commit_records();
             // An error is in the status.
             let _ = node.archiver.as_mut().map(|archiver| archiver.run_step(self.now));
             while let Some(output) = node.replica.poll_output() {
                 let (receivers, outgoing) = match output {
-                    // A check that has waited for the batch interval has missed `advance_replica`.
-                    Output::Send(_, Outgoing::Message(PeerMessage::NumberCheck(check))) => {
-                        if let NumberCheck::Request { producers, .. } = check {
-                            node.unchecked_sessions.extend(producers.iter().map(|it| it.0));
-                        }
-                        continue;
-                    }
                     Output::Send(peer, outgoing) => (vec![peer], outgoing),
                     Output::Broadcast(outgoing) => {
                         (list_peers(&self.committee, sender).collect(), outgoing)
@@ -413,24 +403,7 @@ impl Node {
             file_system,
             groups: Vec::new(),
             last_commit: None,
-            unchecked_sessions: Vec::new(),
         }
-    }
-
-    /// D6: the checks of new sessions pass at once, so that a test can create copies at any time.
-    pub(crate) fn advance_replica(&mut self, now: Duration) {
-        self.replica.advance(now);
-        if self.unchecked_sessions.is_empty() {
-            return;
-        }
-        let numbers = self.unchecked_sessions.drain(..).map(|session| (session, 0)).collect();
-        let response =
-            NumberCheck::Response { round: CheckRound { nonce: 0, index: u64::MAX }, numbers };
-        let state = self.replica.durable_state();
-        for peer in list_peers(state.committee(), state.node()) {
-            self.replica.handle_message(now, peer, PeerMessage::NumberCheck(response.clone()));
-        }
-        self.replica.advance(now);
     }
 
     pub(crate) fn write_checkpoint(&mut self) {

@@ -12,7 +12,7 @@ use rivenhall_protocol::{
     Ack, BatchBuilder, Certificate, Committee, Delivery, DuplicateRun, HeaderFields, Height,
     History, IncarnationView, Limits, LogIndex, Member, Message, MessageId, NodeId, Outline,
     Position, ProducerRun, Progress, Record, Requirement, SignedHeader, Snapshot, Tip,
-    VerifiedBatch, VerifiedCertificate,
+    TokenTransfers, VerifiedBatch, VerifiedCertificate,
 };
 
 use crate::cluster::{SUBJECT, create_key};
@@ -318,6 +318,10 @@ impl History for RandomHistory {
 
     fn load_outline(&self, chain: NodeId, height: Height) -> Result<Outline, Infallible> {
         Ok(Outline::from_batch(self.get_batch(chain, height)))
+    }
+
+    fn load_transfers(&self, _: NodeId, _: Height) -> Result<TokenTransfers, Infallible> {
+        unreachable!("the history has no control batch")
     }
 
     fn load_signed_header(

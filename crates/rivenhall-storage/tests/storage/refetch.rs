@@ -23,7 +23,7 @@ impl Cluster {
     fn take_maintenance_request(&mut self) -> Box<MaintenanceRequest> {
         self.now += Duration::from_secs(2);
         let node = &mut self.nodes[0];
-        node.advance_replica(self.now);
+        node.replica.advance(self.now);
         let request = std::iter::from_fn(|| node.replica.poll_output()).find_map(|output| {
             if let Output::Maintain(request) = output { Some(request) } else { None }
         });
@@ -123,7 +123,7 @@ fn damaged_own_batch_that_no_peer_has_stops_the_node_and_a_restart_recovers() {
         Cluster::new(StoreOptions { batch_cache_bytes: 0, ..StoreOptions::default() });
     cluster.run_until_ready();
     cluster.publish(NODE, "payments", 1..=1, |_| b"unsent".to_vec());
-    cluster.nodes[0].advance_replica(cluster.now);
+    cluster.nodes[0].replica.advance(cluster.now);
     cluster.isolate_node(NODE);
     cluster.run_idle_steps();
     let node = &mut cluster.nodes[0];

@@ -55,7 +55,7 @@ fn list_originals(cluster: &Cluster, node: NodeId) -> Vec<(MessageId, u32)> {
 /// Cuts `SIBLING` off with an unsent copy of numbers 1 and 2, and returns the copy's IDs.
 fn isolate_sibling_with_copy(cluster: &mut Cluster) -> Cursor {
     cluster.publish(SIBLING, "payments", 1..=2, create_payload);
-    cluster.nodes[SIBLING.index()].advance_replica(cluster.now);
+    cluster.nodes[SIBLING.index()].replica.advance(cluster.now);
     cluster.isolate_node(SIBLING);
     std::mem::take(&mut cluster.published)
 }
@@ -73,10 +73,6 @@ fn create_cluster_with_late_copy() -> Cluster {
     }
     publish_batches(&mut cluster, 1..=30);
     assert!(cluster.nodes[0].reader.get_earliest_cursor().covers(create_id(0, 20)));
-    assert_eq!(
-        cluster.nodes[3].replica.status_view().get_status().warnings,
-        [Warning::DigestsHeld(SIBLING)]
-    );
     cluster.published.merge(&copies);
     cluster
 }

@@ -76,7 +76,6 @@ struct ChainState {
     firm: String,
     is_honest: bool,
     last_sequence: u64,
-    received_count: u64,
     digest: ChainDigest,
 }
 
@@ -213,18 +212,8 @@ impl SubscriberRecorder {
             return self.report_violation(Promise::P3, message, detail);
         }
         chain.last_sequence = message.sequence;
-        chain.received_count += 1;
-        if message.sequence == previous + 1 {
-            return;
-        }
-        // D3: a message is skipped only if its duplicate, from another chain of the firm, was shown before.
-        let own_count = chain.received_count;
-        let firm_chains = self.chains.iter().filter(|chain| chain.firm == message.firm);
-        let sibling_count = firm_chains.map(|chain| chain.received_count).sum::<u64>() - own_count;
-        if message.sequence - own_count > sibling_count {
-            let detail = format_args!(
-                "directly after sequence {previous}, and duplicates cannot explain the gap"
-            );
+        if message.sequence != previous + 1 {
+            let detail = format_args!("directly after sequence {previous}");
             self.report_violation(Promise::P4, message, detail);
         }
     }

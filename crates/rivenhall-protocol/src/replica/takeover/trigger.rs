@@ -40,8 +40,9 @@ enum Cause {
     Overdue(Incarnation),
     /// O7
     Fork,
-    /// The chain owns a requested token, and nothing of its node has arrived since this time.
-    Silence(Duration),
+    /// The chain owns a requested token, and its node has sent nothing since this time, directly, and
+    /// no ack above this counter through a peer.
+    Silence(Duration, u64),
     /// The chain is still at this height, and keeps the firm's expired producers alive.
     Holding(u64),
 }
@@ -50,7 +51,7 @@ impl Cause {
     fn get_timeout(self) -> Duration {
         match self {
             Self::Reopening => Duration::ZERO,
-            Self::Fork | Self::Silence(_) => Duration::from_millis(500),
+            Self::Fork | Self::Silence(..) => Duration::from_millis(500),
             Self::Overdue(_) => Duration::from_secs(2),
             Self::Holding(_) => Duration::from_secs(5),
         }
@@ -98,7 +99,7 @@ impl Trigger {
             && match cause {
                 // More time cannot help a dead node.
                 Cause::Overdue(it) => demand.peers[it.get_writer().unwrap_or(chain)].is_connected,
-                Cause::Silence(_) => demand.peers[chain].is_connected,
+                Cause::Silence(..) => demand.peers[chain].is_connected,
                 // A dead node needs a handover for each expiry. Only the first interrupts anybody.
                 Cause::Holding(_) => !state.get_chain(chain).is_handed_over(),
                 _ => true,
@@ -154,7 +155,8 @@ fn find_cause(node: NodeId, demand: &Demand, state: &DurableState) -> Option<Cau
     } else if chain.evidence.is_some() {
         Some(Cause::Fork)
     } else if demand.awaited_owners.contains(&node) {
-        Some(Cause::Silence(demand.peers.get_last_received_time(node)))
+        let counter = demand.tally.get_newest_ack(node).map_or(0, |ack| ack.statement.counter);
+        Some(Cause::Silence(demand.peers.get_last_received_time(node), counter))
     } else {
         (demand.holder == Some(node)).then(|| Cause::Holding(chain.delivered_height().0))
     }

@@ -157,12 +157,12 @@ fn p4_fails_if_a_chain_is_reordered() {
 }
 
 #[test]
-fn p4_fails_if_a_chain_skips_more_than_its_firm_could_have_duplicated() {
+fn p4_fails_if_a_chain_skips_a_sequence() {
     let mut history = create_history([1, 0]);
     history.streams[0][1].sequence = 3;
-    history.assert_violates(&[P4], "duplicates cannot explain the gap");
+    history.assert_violates(&[P4], "directly after sequence");
     history.streams[0][1].sequence = u64::MAX;
-    history.assert_violates(&[P4], "duplicates cannot explain the gap");
+    history.assert_violates(&[P4], "directly after sequence");
 }
 
 #[test]
