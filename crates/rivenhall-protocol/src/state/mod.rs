@@ -148,7 +148,7 @@ impl DurableState {
         let is_complete = state.chains.len() == state.committee.size();
         ensure(is_complete, postcard::Error::DeserializeBadEncoding)?;
         if unmarked.is_some() {
-            let Self { release, recovery, .. } = &mut state;
+            let (release, recovery) = (&mut state.release, &mut state.recovery);
             (
                 (state.confirmed, release.resumed_consumers, state.early, state.unsettled),
                 (recovery.witnessed_forks, state.max_legacy_heights, state.writers),
