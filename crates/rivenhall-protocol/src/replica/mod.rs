@@ -556,11 +556,10 @@ impl Replica {
             self.freshness.prober.send_responses(&self.state, &mut self.outbox);
         }
         self.freshness.advance(now, &self.tally, &self.state, &mut self.outbox);
-        let freshness = self.status_view().get_freshness();
-        if freshness.staleness.is_none() {
+        if self.status_view().get_freshness().staleness.is_none() {
             self.snapshots.handle_current();
         }
-        self.batcher.handle_freshness(freshness.verified_at);
+        self.batcher.handle_probe_time(now, self.freshness.prober.confirmed_at);
         let acker = self.recovery.can_sign().then_some(self.acker.timeout);
         let timeouts = [
             self.timeout,

@@ -76,7 +76,7 @@ pub(crate) struct Batcher {
     /// O8: the sessions in `wait_list` that wait for `verified_at` to rise.
     probe_waiters: BTreeSet<SessionId>,
     is_probe_needed: bool,
-    /// C1: [`Freshness::verified_at`](crate::Freshness::verified_at).
+    /// C1: this node has delivered all that `q-1` peers had delivered at this time.
     verified_at: Option<Duration>,
     /// O6: these take no further submission until the driver closes them.
     aborted_sessions: BTreeSet<SessionId>,
@@ -140,8 +140,12 @@ impl Batcher {
         }
     }
 
-    pub(crate) fn handle_freshness(&mut self, verified_at: Option<Duration>) {
-        if std::mem::replace(&mut self.verified_at, verified_at) < verified_at {
+    /// O8: this follows [`Self::advance`] in a step, so the sessions that it wakes run in the next.
+    pub(crate) fn handle_probe_time(&mut self, now: Duration, verified_at: Option<Duration>) {
+        if std::mem::replace(&mut self.verified_at, verified_at) < verified_at
+            && !self.probe_waiters.is_empty()
+        {
+            self.next_draft_at = self.next_draft_at.max(now + Duration::from_micros(1));
             let waiters = std::mem::take(&mut self.probe_waiters);
             self.wake_sessions(waiters);
         }
