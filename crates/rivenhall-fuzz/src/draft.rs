@@ -27,6 +27,7 @@ pub(crate) enum Draft {
 pub(crate) struct BatchDraft {
     fields: HeaderFields,
     opening: Option<Opening>,
+    token_changes: Option<TokenChanges>,
     messages: Vec<MessageDraft>,
 }
 
@@ -85,7 +86,9 @@ impl BatchDraft {
         });
         let fields = HeaderFields::clone(batch.header());
         let opening = fields.is_opening().then(|| postcard::from_bytes(batch.body()).unwrap());
-        Self { fields, opening, messages: messages.collect() }
+        let token_changes =
+            fields.is_control().then(|| postcard::from_bytes(batch.body()).unwrap());
+        Self { fields, opening, token_changes, messages: messages.collect() }
     }
 }
 
@@ -170,8 +173,12 @@ impl Signer {
         self.find_key(signer).map(|key| Signed::new(announcement, &COMMITTEE, key))
     }
 
-    fn sign_batch(self, BatchDraft { fields, opening, messages }: BatchDraft) -> Option<Batch> {
+    fn sign_batch(self, draft: BatchDraft) -> Option<Batch> {
+        let BatchDraft { fields, opening, token_changes, messages } = draft;
         let key = self.find_key(fields.signer())?;
+        if let Some(changes) = token_changes {
+            return Some(changes.sign(fields, &COMMITTEE, key));
+        }
         if let Some(mut opening) = opening {
             opening.announcement = self.sign_announcement(get_value(&opening.announcement))?;
             let status = TipStatus::new_superseded(opening.announcement.incarnation);

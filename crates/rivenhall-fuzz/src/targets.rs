@@ -255,10 +255,9 @@ mod tests {
     }
 
     #[test]
-    fn seeds_include_a_delivery_with_duplicates() {
-        let has_duplicates =
-            |record: &Record| matches!(record, Record::Delivery(it) if !it.duplicates.is_empty());
-        assert!(SAMPLE.records.iter().any(has_duplicates));
+    fn seeds_include_a_transfer() {
+        let has_transfer = |record: &Record| matches!(record, Record::Batch(it) if it.token_transfers().is_some_and(|it| !it.is_empty()));
+        assert!(SAMPLE.records.iter().any(has_transfer));
     }
 
     #[test]

@@ -458,7 +458,7 @@ fn s5_firm_over_its_share_blocks_no_other_firms_recovery_and_cannot_take_the_res
     {
         let mut cluster = Cluster::new(&fixture);
         cluster.nodes[..6].iter_mut().for_each(|node| report_flood(node, free_bytes));
-        cluster.nodes[6].receive_batches(&fixture.create_chain(1, 3, "a"));
+        cluster.nodes[6].receive_batches(&fixture.create_unnamed_chain(1, 3, "a"));
         cluster.nodes[recovering].restore_disk(0, true);
         cluster.run_with_links(20 * SECOND, |source, destination| source != 1 && destination != 1);
         let expected = if is_settled { Phase::Active } else { Phase::Settling { chain_count: 1 } };

@@ -1,6 +1,7 @@
 //! Publish sessions: receipts, retries (D1), waiting for dependencies (D5) and refusals.
 
 use crate::harness::*;
+use crate::tokens::create_token;
 
 /// Node 0, which shares `firm-0` with node 1.
 fn create_sender() -> (Fixture, Node) {
@@ -62,21 +63,20 @@ fn receipts_follow_delivery_in_order_and_name_each_message() {
 #[test]
 fn d1_delivered_numbers_are_compared_before_the_session_continues() {
     let (fixture, mut node) = create_sender();
-    let chain = fixture.create_chain(1, 2, "a");
+    let mut chain = fixture.create_chain(1, 2, "a");
+    chain.push(fixture.draft_child(&chain[1]).sign_transfer(create_token("p"), 0));
     node.receive_certified_batches(&chain);
     for signer in [2, 3] {
-        node.receive_frame(signer, &fixture.sign_ack(signer, 0, &[&chain[1]], &[&chain[1]]));
+        node.receive_frame(signer, &fixture.sign_ack(signer, 0, &[&chain[2]], &[&chain[2]]));
     }
     for mut node in node.list_restart_variants() {
         node.submit_numbers(1, 1..=3, "a");
-        node.run_for(100 * MILLISECOND);
+        node.run_for(Node::PROBE_DURATION);
         assert_eq!(node.take_events(1), [create_comparison(&[1, 2], "a", 3)]);
         assert_eq!(count_sent_messages(&node), 0);
         node.replica.resume_session(SessionId(1));
         node.run_for(10 * MILLISECOND);
         certify_own_batches(&mut node);
-        // D7: node 1 sends no ack.
-        node.run_for(SECOND);
         assert_eq!(node.take_events(1), [create_receipts(&[(3, 1)])]);
     }
 }
@@ -90,6 +90,7 @@ fn d1_retry_of_an_undelivered_number_is_neither_sent_again_nor_refused() {
         node.run_for(2 * Node::DEPENDENCY_TIMEOUT);
         assert_eq!((node.take_events(2), count_sent_messages(&node)), (vec![], 1));
         certify_own_batches(&mut node);
+        node.run_for(Node::PROBE_DURATION);
         assert_eq!(node.take_events(2), [create_comparison(&[1], "other", 2)]);
     }
 }
@@ -101,10 +102,11 @@ fn d1_sessions_that_race_for_one_batch_use_each_number_once() {
     node.submit_numbers(2, 1..=1, "a");
     certify_own_batches(&mut node);
     assert_eq!(node.take_events(1), [create_receipts(&[(1, 1)])]);
+    node.run_for(Node::PROBE_DURATION);
     assert_eq!(node.take_events(2), [create_comparison(&[1], "a", 2)]);
 }
 
-/// Sending number 2 after its copy is delivered would break D2, and stall this node's chain.
+/// Sending number 2 after its copy is delivered would break O2, and stall this node's chain.
 #[test]
 fn d1_number_is_checked_again_when_its_batch_is_built() {
     let fixture = Fixture::with_limits(4, 2, Limits { window_batches: 1, ..Limits::default() });
@@ -113,24 +115,23 @@ fn d1_number_is_checked_again_when_its_batch_is_built() {
     node.submit_numbers(1, 2..=2, "a");
     node.receive_certified_batches(&fixture.create_chain(1, 2, "a"));
     certify_own_batches(&mut node);
+    node.run_for(Node::PROBE_DURATION);
     assert_eq!(node.take_events(1), [create_receipts(&[(1, 1)]), create_comparison(&[2], "a", 3)]);
     assert_eq!(count_sent_messages(&node), 1);
 }
 
 #[test]
-fn d5_message_waits_for_predecessor_after_and_requires_until_its_timeout() {
+fn d5_message_waits_for_after_and_requires_until_its_timeout() {
     let (id, requirement): (MessageId, Requirement) =
-        ("1:1".parse().unwrap(), "firm-0/p/1".parse().unwrap());
+        ("2:1".parse().unwrap(), "firm-1/p/1".parse().unwrap());
     let independent = create_message("q", 1, "a");
     let requiring = Message { requires: vec![requirement.clone()].into(), ..independent.clone() };
     for (message, after, reason) in [
-        // D6: the acked predecessor may have a receipt, so no refusal may name its number as free.
-        (create_message("p", 2, "a"), Cursor::default(), RefusalReason::NumberUnconfirmed),
         (independent, Cursor::from_iter([id]), RefusalReason::MissingMessage(id)),
         (requiring, Cursor::default(), RefusalReason::MissingRequirement(requirement)),
     ] {
         let (fixture, mut node) = create_sender();
-        let (dependency, number) = (fixture.create_chain(1, 1, "a"), message.producer_sequence);
+        let dependency = fixture.create_chain(2, 1, "a");
         node.receive_batches(&dependency);
         node.submit_messages(1, &[message], after);
         node.submit_messages(2, &[create_message("unrelated", 1, "a")], Cursor::default());
@@ -139,13 +140,49 @@ fn d5_message_waits_for_predecessor_after_and_requires_until_its_timeout() {
 
         let mut timed_out = node.clone();
         node.receive_certificate(&dependency);
-        assert_eq!(node.list_sent_batches(None)[1].header.dependencies[NodeId(1)], Height(1));
+        assert_eq!(node.list_sent_batches(None)[1].header.dependencies[NodeId(2)], Height(1));
 
         timed_out.run_for(2 * SECOND);
-        assert_eq!(timed_out.take_events(1), create_refusal(number, 1, reason));
+        assert_eq!(timed_out.take_events(1), create_refusal(1, 1, reason));
         timed_out.receive_certificate(&dependency);
         assert_eq!(count_sent_messages(&timed_out), 1);
     }
+}
+
+/// The acked predecessor may have a receipt, so no refusal may name its number as free.
+#[test]
+fn o8_message_waits_for_an_acked_predecessor_and_its_token() {
+    let fixture = Fixture::with_firms(4, 2);
+    let (mut node, mut chain) = (Node::new(&fixture, 1), fixture.create_chain(0, 1, "a"));
+    chain.push(fixture.draft_child(&chain[0]).sign_transfer(create_token("p"), 1));
+    node.receive_batches(&chain);
+    node.submit_numbers(1, 2..=2, "a");
+    node.run_for(SECOND);
+    assert_eq!((node.take_events(1), count_sent_messages(&node)), (vec![], 0));
+
+    let mut timed_out = node.clone();
+    node.receive_certificate(&chain);
+    assert_eq!(count_sent_messages(&node), 1);
+
+    timed_out.run_for(2 * SECOND);
+    assert_eq!(timed_out.take_events(1), create_refusal(2, 2, RefusalReason::NumberUnconfirmed));
+    timed_out.receive_certificate(&chain);
+    assert_eq!(count_sent_messages(&timed_out), 0);
+}
+
+/// No peer answers its probes, so a sibling may have taken the chain over and continued the producer.
+#[test]
+fn o8_node_names_no_next_number_without_a_fresh_probe() {
+    let (_, mut node) = create_sender();
+    node.submit_numbers(1, 1..=1, "a");
+    certify_own_batches(&mut node);
+    node.run_for(Node::PROBE_DURATION);
+    node.has_scripted_checks = false;
+    node.submit_numbers(2, 1..=1, "b");
+    node.submit_numbers(3, 3..=3, "b");
+    node.run_for(Node::DEPENDENCY_TIMEOUT + 3 * SECOND);
+    assert_eq!(node.take_events(2), [create_comparison(&[1], "b", Comparison::UNCONFIRMED_NUMBER)]);
+    assert_eq!(node.take_events(3), create_refusal(3, 2, RefusalReason::NumberUnconfirmed));
 }
 
 #[test]

@@ -133,7 +133,7 @@ fn o4_announcement_of_a_sibling_ends_the_votes_for_that_chain_only() {
     let announcement = fixture.announce_writer(0, 1, 1);
     node.receive_frame(1, &announcement);
     for mut node in node.list_restart_variants() {
-        let chains = [0, 1].map(|sender| fixture.create_chain(sender, 1, "a").remove(0));
+        let chains = [0, 1].map(|sender| fixture.draft_first(sender).sign());
         node.receive_batches(&chains);
         let entry = node.list_sent_acks().last().unwrap().get_entry(NodeId(0));
         assert_eq!(entry.status, TipStatus::new_superseded(announcement.incarnation));

@@ -98,9 +98,6 @@ pub(crate) fn check_step(world: &mut World, id: ProcessId) {
     {
         let status = process.replica.status_view().get_status();
         memory::check_memory(world, &process.replica, &status);
-        if !world.config.fault_duration.is_zero() {
-            numbers::check_owners(&mut world.history, process.replica.durable_state());
-        }
         statements::check_accusations(world, &status);
         freshness::check_freshness(world, id);
     }
@@ -143,6 +140,10 @@ pub(crate) fn confirm_records(world: &mut World, machine: usize, last_index: Log
             || matches!(record, Record::Recovery(RecoveryRecord::Completion));
         if matches!(record, Record::Delivery(_) | Record::Skip(_)) {
             world.history.ever_delivered[machine].raise_to(&log.delivered);
+        }
+        // A run without faults measures latency, and has too many positions.
+        if matches!(record, Record::Delivery(_)) && !world.config.fault_duration.is_zero() {
+            numbers::check_owners(&mut world.history, &log.replayed_state);
         }
         if has_settled && world.machines[machine].disk_loss.is_none() {
             shown::check_settled(world, machine);

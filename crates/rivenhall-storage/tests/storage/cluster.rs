@@ -162,12 +162,12 @@ impl Cluster {
         for _ in 0..round_count {
             for node in self.committee.node_ids() {
                 let last = self.published.get(node).0;
-                self.publish(
-                    node,
-                    &format!("producer-{node}"),
-                    last + 1..=last + 3,
-                    create_payload,
-                );
+                // O1: no node waits for a namespace, so all publish in the same step.
+                let producer = match self.committee.get_firm_of(node)[0] {
+                    first if first == node => format!("producer-{node}"),
+                    _ => format!("~{node}:1-producer"),
+                };
+                self.publish(node, &producer, last + 1..=last + 3, create_payload);
             }
             self.run_until_delivered();
         }

@@ -88,11 +88,31 @@ impl Fixture {
 
     /// Batch `h` holds number `h` of the producer `p`. Different payloads give different branches.
     pub(crate) fn create_chain(&self, sender: u16, length: u64, payload: &str) -> Vec<Batch> {
+        self.create_producer_chain("p", sender, length, payload)
+    }
+
+    /// Like [`Self::create_chain`], with a producer in the namespace of `sender` (O1).
+    pub(crate) fn create_unnamed_chain(
+        &self,
+        sender: u16,
+        length: u64,
+        payload: &str,
+    ) -> Vec<Batch> {
+        self.create_producer_chain(&format!("~{sender}:1-p"), sender, length, payload)
+    }
+
+    fn create_producer_chain(
+        &self,
+        producer: &str,
+        sender: u16,
+        length: u64,
+        payload: &str,
+    ) -> Vec<Batch> {
         let mut chain = Vec::new();
         for number in 1..=length {
             let draft =
                 chain.last().map_or(self.draft_first(sender), |last| self.draft_child(last));
-            chain.push(draft.add_message(create_message("p", number, payload)).sign());
+            chain.push(draft.add_message(create_message(producer, number, payload)).sign());
         }
         chain
     }

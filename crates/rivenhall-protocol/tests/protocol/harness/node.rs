@@ -48,6 +48,8 @@ pub(crate) struct Node {
 impl Node {
     /// How long `submit_messages` lets a message wait for a dependency.
     pub(crate) const DEPENDENCY_TIMEOUT: Duration = Duration::from_secs(10);
+    /// O8: a scripted probe is answered within this time.
+    pub(crate) const PROBE_DURATION: Duration = Duration::from_millis(800);
     /// Longer than the batch and ack intervals, and shorter than every repair timeout.
     const REACTION_TIME: Duration = Duration::from_millis(5);
 
