@@ -180,8 +180,8 @@ pub enum RefusalReason {
     )]
     TooOldToCompare { producer: ProducerName, number: u64 },
     #[error(
-        "the node is behind or cut off, or waits for another node of its firm to transfer the \
-         producer; retry, or use another node"
+        "the node is behind, cut off or waiting for a transfer of the producer, and cannot confirm \
+         that no other node of its firm has used this producer sequence; retry, or use another node"
     )]
     NumberUnconfirmed,
     #[error("the unnamed producer has expired; create a new one, and check the client's clock")]

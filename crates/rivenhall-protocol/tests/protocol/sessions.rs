@@ -274,7 +274,9 @@ fn closed_session_drops_queued_messages_but_not_sent_ones() {
 #[test]
 fn d5_message_without_an_acked_predecessor_is_refused_with_the_next_free_number() {
     let (fixture, mut node) = create_sender();
-    node.receive_certified_batches(&fixture.create_chain(1, 1, "a"));
+    let chain = fixture.create_chain(1, 1, "a");
+    node.receive_certified_batches(&chain);
+    node.receive_reports([2, 3], &chain[0]);
     node.submit_numbers(1, 3..=3, "a");
     node.run_for(Node::DEPENDENCY_TIMEOUT - SECOND);
     assert_eq!(node.take_events(1), []);

@@ -355,7 +355,10 @@ fn o5_timeouts_double_so_that_a_starved_sibling_causes_no_series_of_takeovers() 
         cluster.run_for(6 * SECOND);
         cluster.nodes[0].submit_numbers(number, number + 1..=number + 1, "a");
         cluster.run_for(STEP);
-        assert!(cluster.nodes[..2].iter_mut().all(|node| has_receipt(node, number)), "{number}");
+        for node in &mut cluster.nodes[..2] {
+            let events = node.take_events(number);
+            assert!(matches!(events[..], [SessionEvent::Certified(_)]), "{number}: {events:?}");
+        }
         cluster.nodes[..2].iter_mut().for_each(|it| it.replica.close_session(SessionId(number)));
     }
     assert_eq!(count_takeovers(&cluster.nodes[1]), 2);

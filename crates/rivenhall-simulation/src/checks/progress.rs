@@ -84,13 +84,19 @@ fn find_unresolved_producer(world: &World) -> Option<String> {
     })
 }
 
-/// O7: whether a forked chain owns the producer's next token. Without a majority on one branch, only
-/// a seal frees it.
+/// Whether the producer's next token may stay with its chain until a seal: that chain is forked (O7), or
+/// its lying node keeps announcing incarnations, which supersede every handover (O4).
 fn awaits_seal(world: &World, producer: &Producer) -> bool {
+    const ANNOUNCING_BEHAVIORS: [Behavior; 3] =
+        [Behavior::ForkByRecovery, Behavior::BogusOpening, Behavior::WithholdOpening];
     let Some(number) = producer.find_unresolved_number() else { return false };
-    let (token, node) = (Token::from_message(producer.name.to_key(), number), producer.nodes[0]);
-    let state = &world.machines[node.index()].log.replayed_state;
-    state.evidence().any(|it| Some(it.sender()) == state.find_owner(token))
+    let state = &world.machines[producer.nodes[0].index()].log.replayed_state;
+    let token = Token::from_message(producer.name.to_key(), number);
+    let Some(owner) = state.find_owner(token) else { return false };
+    let liars = world.machines.iter().filter(|it| it.node == owner).flat_map(|it| &it.liar);
+    let mut behaviors = liars.flat_map(|liar| liar.lie_counts().keys());
+    state.evidence().any(|it| it.sender() == owner)
+        || behaviors.any(|it| ANNOUNCING_BEHAVIORS.contains(it))
 }
 
 fn find_lagging_node(world: &World, target: &Position) -> Option<String> {

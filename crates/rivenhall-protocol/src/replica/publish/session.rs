@@ -213,6 +213,11 @@ impl Session {
         verified_at: Option<Duration>,
         draft: &Draft,
     ) -> ControlFlow<Pause, bool> {
+        // Without siblings, and for an unnamed producer, no other instance continues elsewhere.
+        let (state, producer) = (draft.state(), &self.queue[0].producer);
+        if state.committee().get_firm_of(state.node()).len() == 1 || !producer.is_named() {
+            return ControlFlow::Continue(draft.is_log_complete());
+        }
         let start = *self.probe_wait_start.get_or_insert(now);
         let (is_fresh, deadline) = (verified_at >= Some(start), start + TOKEN_TIMEOUT);
         let has_quorum = !matches!(draft.outage(), Some(RefusalReason::NoQuorum { .. }));
