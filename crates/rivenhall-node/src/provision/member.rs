@@ -62,7 +62,15 @@ pub struct AssembledCommittee {
 impl AssembledCommittee {
     /// The result does not depend on the order of `member_paths`.
     pub fn new(member_paths: &[impl AsRef<Path>], limits: Limits) -> Result<Self> {
-        let format = Some(Committee::FORMAT);
+        Self::with_format(member_paths, limits, Some(Committee::FORMAT))
+    }
+
+    /// Like [`Self::new`], with the [`CommitteeFile::format`] of an existing committee.
+    pub fn with_format(
+        member_paths: &[impl AsRef<Path>],
+        limits: Limits,
+        format: Option<u32>,
+    ) -> Result<Self> {
         let mut file = CommitteeFile { format, limits, firms: Vec::new(), nodes: Vec::new() };
         let mut paths_by_node = BTreeMap::new();
         for path in member_paths.iter().map(AsRef::as_ref) {

@@ -1,49 +1,65 @@
-//! D3 for a named producer, which has two copies only if a batch is delayed beyond its reservation.
+//! D3 for the copies that a release without tokens has left in two nodes' logs.
 
-use futures::stream;
-use rivenhall_api::proto::{RefusalReason, SubscribeRequest};
-use rivenhall_node::testing::{Cluster, NODE_COUNT, run_with_timeout, wait_until};
-use rivenhall_protocol::{NodeId, PeerMessage};
+use std::sync::Arc;
 
-use crate::cluster::wait_for_status;
-use crate::interceptor::MessageFilter;
-use crate::streams::{
-    PublishCall, SubscribeCall, create_id, create_request, list_numbers, publish_all,
+use rivenhall_api::proto::SubscribeRequest;
+use rivenhall_node::load_signing_key;
+use rivenhall_node::testing::{Cluster, NODE_COUNT};
+use rivenhall_protocol::{
+    BatchBuilder, BatchKind, Committee, HeaderFields, LogIndex, Message, NodeId, Position, Record,
+    SigningKey,
 };
+use rivenhall_storage::{OsFileSystem, StoreOptions, format_store, open_store};
 
-fn is_batch_of_first_node(message: &PeerMessage) -> bool {
-    matches!(message, PeerMessage::Batch(batch) if batch.header().sender == NodeId(0))
+use crate::streams::{SubscribeCall, create_id, list_numbers};
+
+/// Numbers 1 to 3 of the producer `orders`.
+fn create_legacy_record(sender: NodeId, committee: &Committee, key: &SigningKey) -> Record {
+    let mut builder = BatchBuilder::default();
+    for number in 1..=3 {
+        let message = Message {
+            producer: "orders",
+            producer_sequence: number,
+            subject: "settlement.order",
+            requires: Vec::new().into(),
+            payload: &number.to_string().into_bytes(),
+        };
+        builder.push(committee.firm_name(sender), &message);
+    }
+    let fields =
+        HeaderFields::new_child(committee, sender, None, Position::zeroed(committee.size()));
+    let batch = builder.sign(HeaderFields { kind: BatchKind::Legacy, ..fields }, committee, key);
+    Record::Batch(batch.verify(committee).unwrap().into())
+}
+
+/// Nodes 0 and 1 have the same unsent messages.
+fn generate_legacy_cluster() -> Cluster {
+    let mut cluster = Cluster::generate();
+    cluster.committee_file.format = None;
+    cluster.committee_file.save(cluster.layout.committee_path()).unwrap();
+    cluster.committee = cluster.committee_file.committee().unwrap();
+    let committee = Arc::new(cluster.committee.clone());
+    for node in committee.node_ids() {
+        let config = cluster.load_config(node.0);
+        std::fs::remove_dir_all(&config.storage.data_directory).unwrap();
+        let directory = Arc::new(OsFileSystem::create(&config.storage.data_directory).unwrap());
+        format_store(directory.clone(), &committee, node, [1; 32]).unwrap();
+        if node.0 < 2 {
+            let key = load_signing_key(&config.signing_key).unwrap();
+            let (_, mut writer, _) =
+                open_store(directory, committee.clone(), node, StoreOptions::default()).unwrap();
+            writer
+                .commit(vec![(LogIndex(1), create_legacy_record(node, &committee, &key))])
+                .unwrap();
+        }
+    }
+    cluster
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn d3_two_copies_of_a_named_producer_are_shown_once_whichever_the_cursor_covers() {
-    let (mut cluster, mut peers) = (Cluster::generate(), Vec::new());
-    for node in 1..NODE_COUNT {
-        peers.push(MessageFilter::start_node(&cluster, node, is_batch_of_first_node).await);
-    }
-    cluster.start_nodes(0..1).await;
-    for (node, _) in &peers {
-        run_with_timeout(node.wait_until_ready()).await;
-    }
-    let (original, sibling) = (cluster.connect_client(0).await, cluster.connect_client(1).await);
-    let request = create_request("orders", 1..=3);
-    // D6: a check may expire on a busy machine.
-    wait_until(async || {
-        let mut call = PublishCall::open(&original, stream::iter([request.clone()])).await;
-        tokio::select! {
-            _ = call.read_response() => false,
-            () = wait_for_status(&original, |it| it.members[0].acked_height > 0) => true,
-        }
-    })
-    .await;
-    wait_until(async || {
-        let call = publish_all(&sibling, [request.clone()]).await;
-        assert!(call.refusal.iter().all(|it| it.reason() == RefusalReason::Recovering));
-        call.refusal.is_none()
-    })
-    .await;
-    peers.iter().for_each(|(_, filter)| filter.stop_dropping());
-
+    let mut cluster = generate_legacy_cluster();
+    cluster.start_nodes(0..NODE_COUNT).await;
     let last_ids = [create_id(0, 3), create_id(1, 3)];
     for node in 0..NODE_COUNT {
         let client = cluster.connect_client(node).await;
@@ -66,8 +82,5 @@ async fn d3_two_copies_of_a_named_producer_are_shown_once_whichever_the_cursor_c
                 assert_eq!(numbers, expected_numbers, "node {node}, {request:?}");
             }
         }
-    }
-    for (node, _) in peers {
-        node.shutdown().await.unwrap();
     }
 }

@@ -34,3 +34,4 @@ mod takeovers;
 mod throttling;
 mod tokens;
 mod upgrade;
+mod upgrade_schedules;

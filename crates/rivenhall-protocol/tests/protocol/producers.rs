@@ -12,6 +12,12 @@ fn create_observer() -> (Fixture, Node) {
     (fixture, node)
 }
 
+fn create_legacy_observer() -> (Fixture, Node) {
+    let fixture = Fixture::with_firms(7, 3).into_legacy();
+    let node = Node::new(&fixture, 0);
+    (fixture, node)
+}
+
 fn create_first_batch(fixture: &Fixture, sender: u16, numbers: RangeInclusive<u64>) -> Batch {
     numbers
         .fold(fixture.draft_first(sender), |draft, number| {
@@ -96,7 +102,7 @@ fn o2_recipient_of_a_token_reuses_no_number_of_its_firm() {
 
 #[test]
 fn d3_concurrent_equal_messages_are_linked_in_every_delivery_order() {
-    let (fixture, node) = create_observer();
+    let (fixture, node) = create_legacy_observer();
     let batches = [(3, 3), (4, 2), (5, 1)]
         .map(|(sender, count)| create_first_batch(&fixture, sender, 1..=count));
     let expected = Vec::from_iter(
@@ -124,7 +130,7 @@ fn d3_concurrent_equal_messages_are_linked_in_every_delivery_order() {
 
 #[test]
 fn d3_links_follow_interleaved_messages() {
-    let (fixture, mut node) = create_observer();
+    let (fixture, mut node) = create_legacy_observer();
     node.receive_certified_batches(&fixture.create_chain(3, 4, "a"));
     let messages = [("q", 1, "a"), ("p", 1, "a"), ("p", 2, "a"), ("p", 3, "other"), ("p", 4, "a")];
     let draft =
@@ -143,7 +149,7 @@ fn d3_different_contents_under_one_number_are_both_shown_and_reported() {
         Message { subject: "other", ..original.clone() },
         Message { requires: create_cancellation("firm-1/p/1").requires, ..original },
     ] {
-        let (fixture, mut node) = create_observer();
+        let (fixture, mut node) = create_legacy_observer();
         node.receive_certified_batches(&fixture.create_chain(3, 1, "a"));
         node.receive_certified_batches(&[fixture.draft_first(4).add_message(conflicting).sign()]);
         assert_eq!(node.log.list_shown_fingerprints().len(), 2);
@@ -154,7 +160,7 @@ fn d3_different_contents_under_one_number_are_both_shown_and_reported() {
 #[test]
 fn d3_message_of_another_firm_or_in_the_causal_future_is_no_duplicate() {
     for (sender, dependency) in [(6, 0), (4, 1)] {
-        let (fixture, mut node) = create_observer();
+        let (fixture, mut node) = create_legacy_observer();
         node.receive_certified_batches(&fixture.create_chain(3, 1, "a"));
         let draft = fixture.draft_first(sender).set_dependency(3, dependency);
         node.receive_certified_batches(&[draft.add_message(create_message("p", 1, "a")).sign()]);
@@ -164,7 +170,7 @@ fn d3_message_of_another_firm_or_in_the_causal_future_is_no_duplicate() {
 
 #[test]
 fn d3_copy_that_is_delivered_after_the_ack_is_linked_too() {
-    let (fixture, mut node) = create_observer();
+    let (fixture, mut node) = create_legacy_observer();
     let (originals, copy) =
         (fixture.create_chain(3, 3, "a"), create_first_batch(&fixture, 4, 1..=3));
     node.receive_certified_batches(&originals[..1]);

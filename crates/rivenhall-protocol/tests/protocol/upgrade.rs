@@ -1,6 +1,9 @@
-//! B2: superseded batches that a peer has acked within the larger window of an earlier release.
+//! U1 to U4, and the superseded batches that a peer has acked within an earlier release's larger window (B2).
+
+use std::slice::from_ref;
 
 use crate::harness::*;
+use crate::producers::is_acked;
 
 const WINDOW_BATCHES: u64 = 64;
 /// With `create_large_chain`, this is above the window of `get_window_bytes` and within `window_bytes`.
@@ -14,25 +17,36 @@ fn create_fixture(node_count: u16) -> Fixture {
         window_batches: WINDOW_BATCHES as usize,
         ..Limits::default()
     };
-    Fixture::with_limits(node_count, 1, limits)
+    Fixture::with_limits(node_count, 1, limits).into_legacy()
 }
 
 fn create_large_chain(fixture: &Fixture, sender: u16, length: u64) -> Vec<Batch> {
     fixture.create_chain(sender, length, &"x".repeat(50_000))
 }
 
-/// Restarts `node` from the log of an earlier release, which has acked `backlog`.
-fn upgrade_node(fixture: &Fixture, node: &mut Node, backlog: &[Batch]) {
-    let ack = fixture.sign_ack(node.id.0, 100, &Vec::from_iter(backlog.last()), &[]);
-    let batches = backlog.iter().map(|batch| batch.decode_frame(fixture));
+/// The batch at height `h` holds number `h` of the producer `p`.
+pub(crate) fn create_legacy_chain(fixture: &Fixture, sender: u16, payloads: &[&str]) -> Vec<Batch> {
+    let mut chain = Vec::new();
+    for (number, payload) in (1..).zip(payloads) {
+        let draft = chain.last().map_or(fixture.draft_first(sender), |it| fixture.draft_child(it));
+        chain.push(draft.add_message(create_message("p", number, payload)).sign());
+    }
+    chain
+}
+
+/// Restarts `node` from the log of an earlier release, which has acked `chains`.
+pub(crate) fn upgrade_node(fixture: &Fixture, node: &mut Node, chains: &[&[Batch]]) {
+    let tips = Vec::from_iter(chains.iter().filter_map(|chain| chain.last()));
+    let ack = fixture.sign_ack(node.id.0, 100, &tips, &[]);
+    let batches = chains.iter().copied().flatten().map(|batch| batch.decode_frame(fixture));
     let create_record = |message: Result<_, _>| match message.unwrap() {
         PeerMessage::Batch(batch) => Record::Batch(batch),
         PeerMessage::Ack(ack) => Record::Ack(ack),
         message => panic!("expected a batch or an ack, got {message:?}"),
     };
     node.log.records = batches.chain([ack.decode_frame(fixture)]).map(create_record).collect();
-    node.sent.clear();
-    node.restart_replica(Restart::Replay);
+    node.restore_disk(node.log.records.len(), false);
+    node.pass_disk_check();
 }
 
 fn create_upgraded_node(fixture: &Fixture) -> Node {
@@ -51,7 +65,7 @@ fn b2_senders_recover_although_their_backlogs_at_the_upgrade_exceed_the_window()
         let (senders, peers) = cluster.nodes.split_at_mut(sender_count);
         for (index, peer) in peers.iter_mut().enumerate() {
             let length = if index < sender_count { BACKLOG_BATCHES } else { 0 };
-            upgrade_node(&fixture, peer, &create_large_chain(&fixture, index as u16, length));
+            upgrade_node(&fixture, peer, &[&create_large_chain(&fixture, index as u16, length)]);
         }
         senders.iter_mut().for_each(|sender| sender.restore_disk(0, true));
         cluster.run_for(20 * SECOND);
@@ -89,7 +103,7 @@ fn b2_upgrade_exempts_no_batch_above_its_window_of_heights() {
 
 #[test]
 fn b2_without_an_upgrade_only_acks_of_f_plus_one_nodes_exempt_superseded_batches() {
-    let fixture = create_fixture(7);
+    let fixture = Fixture::with_limits(7, 1, create_fixture(7).committee.limits().clone());
     let chain = create_large_chain(&fixture, 1, BACKLOG_BATCHES);
     let other_branch = fixture.create_chain(1, BACKLOG_BATCHES, "b");
     for mut node in Node::new(&fixture, 0).list_restart_variants() {
@@ -102,5 +116,165 @@ fn b2_without_an_upgrade_only_acks_of_f_plus_one_nodes_exempt_superseded_batches
         assert_eq!(node.get_acked_tip(1).height, window_height);
         node.receive_acks([5], chain.last().unwrap());
         assert_eq!(node.get_acked_tip(1).height, Height(BACKLOG_BATCHES));
+    }
+}
+
+/// Nodes 2 and 3 are the observed firm.
+fn create_observer() -> (Fixture, Node) {
+    let fixture = Fixture::with_limits(4, 2, Limits { window_batches: 4, ..Limits::default() });
+    let fixture = fixture.into_legacy();
+    let node = create_upgraded_node(&fixture);
+    (fixture, node)
+}
+
+fn find_outage(node: &Node) -> Option<RefusalReason> {
+    node.replica.status_view().find_outage()
+}
+
+#[test]
+fn u1_new_committee_rejects_legacy_batches_and_sends_no_cut() {
+    let fixture = Fixture::with_firms(4, 2);
+    let batch = fixture.draft_first(1).edit_header(|it| it.kind = BatchKind::Legacy).sign();
+    let expected = PeerFault::Header("it has a legacy format");
+    assert_eq!(batch.decode_frame(&fixture).unwrap_err(), expected);
+    let mut cluster = Cluster::new(&fixture);
+    assert_eq!(find_outage(&cluster.nodes[0]), None);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.nodes[0].list_delivered(), []);
+}
+
+#[test]
+fn u1_no_legacy_batch_follows_the_cut() {
+    let (fixture, mut node) = create_observer();
+    let cut = fixture.draft_first(2).end_legacy_history().sign();
+    node.receive_batches([&cut]);
+    for (kind, expected) in [(BatchKind::Legacy, false), (BatchKind::Regular, true)] {
+        let child = fixture.draft_child(&cut).edit_header(|it| it.kind = kind).sign();
+        assert_eq!(is_acked(&node, &child), expected, "{kind:?}");
+    }
+}
+
+#[test]
+fn u2_token_is_used_only_after_every_cut_of_its_firm() {
+    let (fixture, mut node) = create_observer();
+    let [own_cut, sibling_cut] = [(2, 1), (3, 2)].map(|(sender, length)| {
+        let mut chain = fixture.create_chain(sender, length, "a");
+        chain.push(fixture.draft_child(&chain[chain.len() - 1]).end_legacy_history().sign());
+        chain
+    });
+    node.receive_certified_batches(&own_cut);
+    let create_next =
+        |number| fixture.draft_child(&own_cut[1]).add_message(create_message("p", number, "b"));
+    // The sibling has a number 2, of which this node has not heard yet.
+    for (number, expected) in [(2, false), (3, true)] {
+        let (mut node, batch) = (node.clone(), create_next(number).sign());
+        node.receive_batches([&batch]);
+        node.receive_certified_batches(&sibling_cut[..2]);
+        assert_eq!(node.get_acked_tip(2), own_cut[1].header.tip());
+        node.receive_certified_batches(&sibling_cut[2..]);
+        assert_eq!(is_acked(&node, &batch), expected, "number {number}");
+    }
+}
+
+#[test]
+fn u2_sibling_signs_the_cut_of_an_absent_node_and_continues_its_producer() {
+    let fixture = Fixture::with_firms(4, 2).into_legacy();
+    let chain = fixture.create_chain(0, 2, "a");
+    let mut cluster = Cluster::new(&fixture);
+    // Only one running node has the second batch.
+    for (node, length) in cluster.nodes.iter_mut().zip([2, 1, 1, 2]) {
+        upgrade_node(&fixture, node, &[&chain[..length]]);
+    }
+    run_without(&mut cluster, 0, SECOND);
+    assert_eq!(find_outage(&cluster.nodes[1]), Some(RefusalReason::CutMissing(NodeId(0))));
+    assert_eq!(find_outage(&cluster.nodes[2]), None);
+    run_without(&mut cluster, 0, 5 * SECOND);
+    cluster.nodes[1].submit_numbers(1, 3..=3, "a");
+    run_without(&mut cluster, 0, SECOND);
+    assert!(matches!(cluster.nodes[1].take_events(1)[..], [SessionEvent::Certified(_)]));
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.nodes.iter().all(|node| node.log.list_shown_fingerprints().len() == 3));
+}
+
+#[test]
+fn u3_copy_is_acked_and_a_second_content_is_not() {
+    for is_delivered in [false, true] {
+        let (fixture, mut node) = create_observer();
+        let originals = fixture.create_chain(2, 2, "a");
+        node.receive_batches(&originals);
+        if is_delivered {
+            node.receive_certificate(&originals);
+        }
+        for node in node.list_restart_variants() {
+            for (payloads, expected) in [(["a", "a"], 2), (["a", "b"], 1), (["b", "a"], 0)] {
+                let mut node = node.clone();
+                node.receive_batches(&create_legacy_chain(&fixture, 3, &payloads));
+                assert_eq!(node.get_member(3).acked_height, Height(expected), "{payloads:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn u3_legacy_batch_reuses_no_number_of_its_causal_past() {
+    let (fixture, mut node) = create_observer();
+    let first = fixture.create_chain(2, 1, "a").remove(0);
+    node.receive_certified_batches(from_ref(&first));
+    for (number, expected) in [(1, false), (2, true)] {
+        for draft in [fixture.draft_child(&first), fixture.draft_first(3).set_dependency(2, 1)] {
+            let batch = draft.add_message(create_message("p", number, "a")).sign();
+            assert_eq!(is_acked(&node, &batch), expected, "{:?}", batch.header);
+        }
+    }
+}
+
+/// The setting of `unsent_batch_two_contents`, with the upgrade before the node's restart.
+#[test]
+fn u3_unsent_second_content_is_dropped() {
+    let fixture = Fixture::with_firms(4, 2).into_legacy();
+    let (unsent, certified) = (fixture.create_chain(0, 1, "a"), fixture.create_chain(1, 1, "b"));
+    let mut cluster = Cluster::new(&fixture);
+    for (index, node) in cluster.nodes.iter_mut().enumerate() {
+        upgrade_node(&fixture, node, &[if index == 0 { &unsent } else { &certified }]);
+    }
+    cluster.run_for(10 * SECOND);
+    cluster.nodes[0].submit_numbers(1, 2..=2, "c");
+    cluster.run_for(SECOND);
+    let expected = [(1, "b"), (2, "c")]
+        .map(|(number, it)| create_message("p", number, it).compute_fingerprint("firm-0"));
+    for node in &cluster.nodes {
+        assert_eq!(node.log.list_shown_fingerprints(), expected);
+    }
+}
+
+/// The lying firm has split the honest nodes between two contents, and sends no cut.
+#[test]
+fn u3_two_acked_contents_block_no_recovery() {
+    let fixture = Fixture::with_firms(7, 2).into_legacy();
+    let chains = [(0, "a"), (1, "b")].map(|(sender, it)| fixture.create_chain(sender, 1, it));
+    let mut cluster = Cluster::new(&fixture);
+    for (index, node) in cluster.nodes.iter_mut().enumerate() {
+        upgrade_node(&fixture, node, &[&chains[index % 2]]);
+    }
+    cluster.nodes[6].restore_disk(0, true);
+    cluster.run_with_network(10 * SECOND, |source, _, message| {
+        let is_takeover =
+            matches!(message, PeerMessage::Recovery(RecoveryMessage::Announcement(_)));
+        (source > 1 || !is_takeover).then_some(MILLISECOND)
+    });
+    assert!(!cluster.nodes[6].replica.durable_state().is_recovering());
+}
+
+#[test]
+fn u4_legacy_batches_end_a_window_after_the_upgrade_unless_an_honest_peer_has_acked_more() {
+    let (fixture, mut node) = create_observer();
+    let chain = fixture.create_chain(2, 6, "a");
+    node.receive_certified_batches(&chain[..3]);
+    for mut node in node.list_restart_variants() {
+        node.receive_batches(&chain[3..]);
+        node.receive_acks([2], &chain[5]);
+        assert_eq!(node.get_member(2).acked_height, Height(4));
+        node.receive_acks([3], &chain[4]);
+        assert_eq!(node.get_member(2).acked_height, Height(5));
     }
 }

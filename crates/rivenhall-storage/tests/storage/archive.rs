@@ -17,12 +17,15 @@ use rivenhall_storage::{
     MemoryFileSystem, StorageError, StoreOptions, StoreReader, Subscription, update_checksums,
 };
 
-use crate::cluster::{COMMITTEE, Cluster, Node, create_archive_context, create_payload};
+use crate::cluster::{
+    COMMITTEE, Cluster, Node, create_archive_context, create_committee_context, create_payload,
+};
 use crate::fixture::{
     FIRST_SEGMENT, HISTORY, HistoryStore, NODE, SEGMENT_HEADER_BYTES, SMALL_OPTIONS,
     audit_messages, create_id, format_node, get_record_bytes, list_delivered_ids, list_files,
     open_node, read_file, read_from_cursor, read_visible_ids,
 };
+use crate::legacy::LegacyBatch;
 
 pub(crate) const OPTIONS: StoreOptions =
     StoreOptions { replay_retention: Duration::ZERO, ..SMALL_OPTIONS };
@@ -35,9 +38,26 @@ pub(crate) fn create_cluster() -> (Cluster, MemoryArchive) {
     (cluster, archive)
 }
 
+/// Like [`create_cluster`], once it has delivered `batches`.
+fn create_legacy_cluster(
+    get_options: fn(NodeId) -> StoreOptions,
+    batches: &[LegacyBatch],
+) -> (Cluster, MemoryArchive) {
+    let (mut cluster, archive) =
+        (Cluster::with_legacy_batches(get_options, batches), MemoryArchive::default());
+    cluster.reopen_node(NODE, Some(&archive));
+    cluster.run_until_delivered();
+    cluster.run_until_ready();
+    (cluster, archive)
+}
+
 /// Node 3 deletes nothing.
+fn get_retaining_options(node: NodeId) -> StoreOptions {
+    if node.0 == 3 { SMALL_OPTIONS } else { OPTIONS }
+}
+
 pub(crate) fn create_cluster_with_retaining_peer() -> Cluster {
-    Cluster::with_options(|node| if node.0 == 3 { SMALL_OPTIONS } else { OPTIONS })
+    Cluster::with_options(get_retaining_options)
 }
 
 impl Cluster {
@@ -110,14 +130,8 @@ fn subscription_from_any_cursor_is_unchanged_by_deletion() {
 
 #[test]
 fn range_between_two_cursors_has_the_same_instructions_whichever_copy_came_first() {
-    let (mut cluster, _) = create_cluster();
-    for numbers in [1..=2, 3..=3] {
-        for node in 0..3 {
-            cluster.publish(NodeId(node), "orders", numbers.clone(), create_payload);
-        }
-        cluster.run_until_delivered();
-    }
-    // On all three chains, a message's sequence equals its producer sequence.
+    let batches = LegacyBatch::list_copies([1..=2, 3..=3]);
+    let (mut cluster, _) = create_legacy_cluster(|_| OPTIONS, &batches);
     let positions = Vec::from_iter((0..64).map(|index| [index % 4, index / 4 % 4, index / 16]));
     let create_cursor = |position: [u64; 3]| {
         Cursor::from_iter((0..).zip(position).map(|(sender, sequence)| create_id(sender, sequence)))
@@ -203,13 +217,8 @@ fn history_outlives_the_disk() {
 
 #[test]
 fn each_archived_instruction_is_shown_once_whichever_copies_the_cursor_covers() {
-    let (mut cluster, _) = create_cluster();
-    for number in 1..=4 {
-        (0..3).for_each(|node| {
-            cluster.publish(NodeId(node), "orders", number..=number, create_payload)
-        });
-        cluster.run_until_delivered();
-    }
+    let batches = LegacyBatch::list_copies((1..=4).map(|it| it..=it));
+    let (mut cluster, _) = create_legacy_cluster(|_| OPTIONS, &batches);
     let copies = cluster.published.clone();
     for number in 1..=10 {
         cluster.publish(NodeId(3), "filler", number..=number, create_payload);
@@ -228,9 +237,8 @@ fn each_archived_instruction_is_shown_once_whichever_copies_the_cursor_covers() 
 /// After a disk loss, the floor may cover an archived duplicate without its original.
 #[test]
 fn instruction_is_shown_once_if_the_archive_and_the_log_order_its_copies_differently() {
-    let (mut cluster, archive) = create_cluster();
-    (0..3).for_each(|node| cluster.publish(NodeId(node), "orders", 1..=1, create_payload));
-    cluster.run_until_delivered();
+    let (mut cluster, archive) =
+        create_legacy_cluster(|_| OPTIONS, &LegacyBatch::list_copies([1..=1]));
     cluster.run_idle_steps();
     let list_ids = |node: &Node| list_delivered_ids(node.groups.iter().flatten());
     let peer = cluster.nodes.iter().find(|it| list_ids(it)[0] != list_ids(&cluster.nodes[0])[0]);
@@ -242,7 +250,7 @@ fn instruction_is_shown_once_if_the_archive_and_the_log_order_its_copies_differe
     let segment_bytes =
         SEGMENT_HEADER_BYTES + records.iter().map(|(_, it)| get_record_bytes(it)).sum::<u64>();
     let options = StoreOptions { segment_bytes, ..OPTIONS };
-    let (_, mut writer, reader) = open_node(&format_node(NODE), NODE, options).unwrap();
+    let (mut writer, reader) = cluster.create_store(NODE, options);
     let mut heights = Position::zeroed(4);
     heights[first_id.sender] = Height(1);
     let request = MaintenanceRequest {
@@ -255,9 +263,8 @@ fn instruction_is_shown_once_if_the_archive_and_the_log_order_its_copies_differe
     Maintainer::new(&reader).unwrap().run_step(&request, 1).unwrap();
     assert_eq!(reader.get_floor_cursor(), Cursor::from_iter([first_id]));
 
-    let _archiver =
-        Archiver::new(&reader, Arc::new(archive), create_archive_context(NODE), Default::default())
-            .unwrap();
+    let context = create_committee_context(&cluster.committee, NODE);
+    let _archiver = Archiver::new(&reader, Arc::new(archive), context, Default::default()).unwrap();
     assert_eq!(read_from_cursor(&reader, Cursor::default()), list_ids(&cluster.nodes[0])[..1]);
 }
 
@@ -467,16 +474,9 @@ fn chunk_that_cannot_be_rebuilt_is_an_error_only_for_its_own_messages() {
 fn lost_indexes_are_rebuilt_from_a_peer_with_each_instruction_once() {
     const INSTRUCTION_COUNT: u64 = 12;
     for lost_numbers in [&[1][..], &[3], &[2, 3, 5]] {
-        let (mut cluster, archive) =
-            (create_cluster_with_retaining_peer(), MemoryArchive::default());
-        cluster.reopen_node(NODE, Some(&archive));
-        cluster.run_until_ready();
-        for number in 1..=INSTRUCTION_COUNT {
-            for node in [2, 1, 0].map(NodeId) {
-                cluster.publish(node, "orders", number..=number, |_| vec![7; 3000]);
-            }
-            cluster.run_until_delivered();
-        }
+        let mut batches = LegacyBatch::list_copies((1..=INSTRUCTION_COUNT).map(|it| it..=it));
+        batches.iter_mut().for_each(|batch| batch.create_payload = |_| vec![7; 3000]);
+        let (mut cluster, archive) = create_legacy_cluster(get_retaining_options, &batches);
         let copies = cluster.published.clone();
         for number in 1..=10 {
             cluster.publish(NodeId(3), "filler", number..=number, create_payload);

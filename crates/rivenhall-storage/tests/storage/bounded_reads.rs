@@ -334,7 +334,7 @@ fn b9_read_from_before_a_skip_ends_at_the_first_unconfirmed_delivery() {
 fn d3_read_without_an_end_for_some_senders_shows_all_their_instructions_in_causal_order() {
     check_histories(|history, random| {
         let mut idle_history = history.clone();
-        idle_history.append_empty_batches();
+        idle_history.append_cuts();
         let readers =
             Vec::from_iter(COMMITTEE.node_ids().map(|it| store_history(&idle_history, it)));
         for index in 0..20 {

@@ -1,14 +1,17 @@
 //! G1 and G4 in a cluster: the disk budget holds, and a full node drains and resumes unaided.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rivenhall_protocol::{
-    CommitId, ConsumerName, Cursor, Holder, Limits, NodeId, RefusalReason, Settings,
+    CommitId, ConsumerName, Cursor, Holder, Limits, MessageId, NodeId, RefusalReason, Settings,
 };
 use rivenhall_storage::{MemoryFileSystem, StoreOptions, prepare_store};
 
 use crate::cluster::{COMMITTEE, Cluster};
-use crate::fixture::{HistoryStore, NODE, create_id, format_node, list_files, read_from_cursor};
+use crate::fixture::{
+    HistoryStore, NODE, create_id, format_node, list_files, read_from_cursor, read_visible_ids,
+};
 use crate::snapshots::run_for;
 
 const BUDGET_BYTES: u64 = 1 << 20;
@@ -156,6 +159,24 @@ impl Cluster {
         let replica = &mut self.nodes[node.index()].replica;
         replica.commit_cursor(CommitId(0), ConsumerName::default(), cursor.clone()).unwrap();
     }
+
+    /// Reads and commits as a consumer with `cursor` does, until `node` has delivered everything.
+    fn consume_ahead(&mut self, node: NodeId, mut cursor: Cursor) -> Vec<MessageId> {
+        let (mut ids, deadline) = (Vec::new(), self.now + Duration::from_secs(60));
+        loop {
+            let reader = &self.nodes[node.index()].reader;
+            if let Some(mut subscription) = reader.subscribe_ahead(cursor.clone()).unwrap() {
+                ids.extend(read_visible_ids(&mut subscription).unwrap());
+                cursor = subscription.cursor().clone();
+            }
+            if reader.get_delivered_cursor() == self.published {
+                return ids;
+            }
+            assert!(self.now < deadline, "node {node} is behind after 60 simulated seconds");
+            self.commit_cursor(node, &cursor);
+            self.run_step();
+        }
+    }
 }
 
 #[test]
@@ -196,7 +217,7 @@ fn g7_recovery_reaches_the_cursor_of_a_consumer_that_lacks_a_concurrent_message(
 }
 
 #[test]
-fn g7_returning_node_reaches_a_cursor_from_a_sibling_before_it_delivers_its_unsent_batch() {
+fn g4_returning_node_reaches_a_cursor_from_a_sibling_although_its_unsent_batch_is_first() {
     for is_consumer_late in [false, true] {
         let mut cluster = Cluster::new(create_options(64 * BUDGET_BYTES));
         let (sibling, file_system) = (NodeId(1), cluster.nodes[1].file_system.clone());
@@ -211,9 +232,7 @@ fn g7_returning_node_reaches_a_cursor_from_a_sibling_before_it_delivers_its_unse
             assert!(!cluster.nodes[0].reader.is_awaiting_release());
             assert_eq!(cluster.nodes[0].reader.get_delivered_cursor(), cluster.published);
         }
-        cluster.commit_cursor(sibling, &cursor);
-        cluster.run_until_delivered();
-        assert_eq!(read_from_cursor(&cluster.nodes[1].reader, cursor), [create_id(1, 1)]);
+        assert_eq!(cluster.consume_ahead(sibling, cursor), [create_id(1, 1)]);
     }
 }
 

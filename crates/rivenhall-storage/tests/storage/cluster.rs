@@ -14,7 +14,7 @@ use rivenhall_storage::{
     prepare_store,
 };
 
-use crate::fixture::{Group, SMALL_OPTIONS, open_node};
+use crate::fixture::{Group, SMALL_OPTIONS};
 
 pub(crate) const SUBJECT: &str = "settlement.order";
 
@@ -54,13 +54,23 @@ pub(crate) fn create_committee(node_count: u16, range_bytes: usize) -> Arc<Commi
     Arc::new(Committee::new((0..node_count).map(create_member).collect(), limits).unwrap())
 }
 
+pub(crate) fn format_file_system(committee: &Committee, node: NodeId) -> MemoryFileSystem {
+    let file_system = MemoryFileSystem::new();
+    format_store(Arc::new(file_system.clone()), committee, node, [node.0 as u8; 32]).unwrap();
+    file_system
+}
+
 pub(crate) fn create_payload(number: u64) -> Vec<u8> {
     format!("instruction {number:0100}").into_bytes()
 }
 
 /// The context of a store that has not archived anything.
 pub(crate) fn create_archive_context(node: NodeId) -> ArchiveContext {
-    let secret = create_key(node).derive_archive_secret(COMMITTEE.digest());
+    create_committee_context(&COMMITTEE, node)
+}
+
+pub(crate) fn create_committee_context(committee: &Committee, node: NodeId) -> ArchiveContext {
+    let secret = create_key(node).derive_archive_secret(committee.digest());
     ArchiveContext { committee_file: "committee".into(), secret, ..ArchiveContext::default() }
 }
 
@@ -100,6 +110,8 @@ pub(crate) struct Cluster {
     pub(crate) falsify_offer: fn(NodeId, &mut SnapshotOffer),
     /// G1: every release that a node forwards for another member is dropped.
     pub(crate) is_dropping_forwarded_releases: bool,
+    /// C1: no node becomes current, so none takes over a chain (O5).
+    pub(crate) is_dropping_probes: bool,
     /// G6: this node ignores notices, as a liar would.
     pub(crate) flooding_node: Option<NodeId>,
     /// G6: without this, held data belongs to no firm, as acks do, so that it can fill a disk (G4).
@@ -121,12 +133,22 @@ impl Cluster {
         committee: Arc<Committee>,
         get_options: impl Fn(NodeId) -> StoreOptions,
     ) -> Self {
-        let nodes = committee.node_ids().map(|id| {
-            let file_system = MemoryFileSystem::new();
-            format_store(Arc::new(file_system.clone()), &committee, id, [id.0 as u8; 32]).unwrap();
+        let file_systems = committee.node_ids().map(|id| format_file_system(&committee, id));
+        let mut cluster = Self::start(committee.clone(), file_systems.collect(), get_options);
+        // The requests and the responses of S2.
+        (0..2).for_each(|_| cluster.run_step());
+        cluster
+    }
+
+    pub(crate) fn start(
+        committee: Arc<Committee>,
+        file_systems: Vec<MemoryFileSystem>,
+        get_options: impl Fn(NodeId) -> StoreOptions,
+    ) -> Self {
+        let nodes = committee.node_ids().zip(file_systems).map(|(id, file_system)| {
             Node::start(file_system, &committee, id, get_options(id), Settings::default(), None)
         });
-        let mut cluster = Self {
+        Self {
             nodes: nodes.collect(),
             committee,
             published: Cursor::default(),
@@ -134,14 +156,12 @@ impl Cluster {
             blocked_link: None,
             falsify_offer: |_, _| {},
             is_dropping_forwarded_releases: false,
+            is_dropping_probes: false,
             flooding_node: None,
             is_charging_firms: true,
             now: Duration::ZERO,
             session_count: 0,
-        };
-        // The requests and the responses of S2.
-        (0..2).for_each(|_| cluster.run_step());
-        cluster
+        }
     }
 
     /// A cluster in which each node has published `round_count` batches of three messages.
@@ -255,7 +275,20 @@ impl Cluster {
 
     /// Opens a node's store again, with empty caches. The cluster must not run afterwards.
     pub(crate) fn reopen_reader(&self, node: NodeId) -> StoreReader {
-        open_node(&self.nodes[node.index()].file_system, node, SMALL_OPTIONS).unwrap().2
+        let file_system = Arc::new(self.nodes[node.index()].file_system.clone());
+        open_store(file_system, self.committee.clone(), node, SMALL_OPTIONS).unwrap().2
+    }
+
+    /// An empty store for `node`, beside the one that it runs on.
+    pub(crate) fn create_store(
+        &self,
+        node: NodeId,
+        options: StoreOptions,
+    ) -> (StoreWriter, StoreReader) {
+        let file_system = Arc::new(format_file_system(&self.committee, node));
+        let (_, writer, reader) =
+            open_store(file_system, self.committee.clone(), node, options).unwrap();
+        (writer, reader)
     }
 
     pub(crate) fn run_until_delivered(&mut self) {
@@ -339,6 +372,9 @@ impl Cluster {
                     && let PeerMessage::Snapshot(message) = &message
                     && matches!(**message, SnapshotMessage::Release(_))
                 {
+                    continue;
+                }
+                if self.is_dropping_probes && matches!(message, PeerMessage::Probe(_)) {
                     continue;
                 }
                 // A relay would bypass the blocked link.

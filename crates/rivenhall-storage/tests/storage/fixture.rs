@@ -10,10 +10,11 @@ use rivenhall_protocol::{
 };
 use rivenhall_storage::{
     FileSystem, Maintainer, MemoryFileSystem, StorageError, StoreOptions, StoreReader, StoreWriter,
-    Subscription, format_store, open_store,
+    Subscription, open_store,
 };
 
-use crate::cluster::{COMMITTEE, Cluster};
+use crate::cluster::{COMMITTEE, Cluster, format_file_system};
+use crate::legacy::LEGACY_COMMITTEE;
 
 /// The records of one commit.
 pub(crate) type Group = Vec<(LogIndex, Record)>;
@@ -42,9 +43,7 @@ pub(crate) static HISTORY: LazyLock<Vec<Group>> = LazyLock::new(|| {
 });
 
 pub(crate) fn format_node(node: NodeId) -> MemoryFileSystem {
-    let file_system = MemoryFileSystem::new();
-    format_store(Arc::new(file_system.clone()), &COMMITTEE, node, [node.0 as u8; 32]).unwrap();
-    file_system
+    format_file_system(&COMMITTEE, node)
 }
 
 pub(crate) fn open_node(
@@ -195,7 +194,9 @@ pub(crate) fn read_from_cursor(reader: &StoreReader, cursor: Cursor) -> Vec<Mess
 pub(crate) fn audit_messages(reader: &StoreReader) -> Result<Vec<MessageId>, StorageError> {
     let ids = read_visible_ids(&mut reader.subscribe(Cursor::default())?.unwrap())?;
     for &id in &ids {
-        reader.get_certificate(id)?.unwrap().verify(&COMMITTEE).unwrap();
+        let certificate = reader.get_certificate(id)?.unwrap();
+        let is_legacy = certificate.committee_digest == LEGACY_COMMITTEE.digest();
+        certificate.verify(if is_legacy { &LEGACY_COMMITTEE } else { &COMMITTEE }).unwrap();
     }
     Ok(ids)
 }

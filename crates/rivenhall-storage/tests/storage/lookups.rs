@@ -11,6 +11,7 @@ use rivenhall_storage::{StoreOptions, StoreReader};
 
 use crate::cluster::{COMMITTEE, Cluster, SUBJECT, create_payload};
 use crate::fixture::{NODE, SMALL_OPTIONS, create_id, format_node, open_node, read_from_cursor};
+use crate::legacy::LegacyBatch;
 
 const PRODUCER: &str = "producer-0";
 
@@ -183,10 +184,10 @@ fn receipts_end_at_the_first_different_or_undelivered_message() {
 
 #[test]
 fn any_delivered_copy_with_an_equal_fingerprint_gives_a_receipt() {
-    let mut cluster = Cluster::new(SMALL_OPTIONS);
-    for sender in 0..2 {
-        cluster.publish(NodeId(sender), PRODUCER, 1..=1, |_| create_payload(sender.into()));
-    }
+    let other = LegacyBatch { create_payload: |_| create_payload(0), ..LegacyBatch::new(0, 1..=1) };
+    let batches =
+        [other, LegacyBatch::new(1, 1..=1)].map(|it| LegacyBatch { producer: PRODUCER, ..it });
+    let mut cluster = Cluster::with_legacy_batches(|_| SMALL_OPTIONS, &batches);
     cluster.run_until_delivered();
     for sender in 0..2 {
         let fingerprints = vec![compute_fingerprint(1, &create_payload(sender.into()))];

@@ -15,6 +15,7 @@ mod directory;
 mod disk_loss;
 mod file_damage;
 mod fixture;
+mod legacy;
 mod lookups;
 mod memory_file_system;
 mod order_check;

@@ -1,4 +1,4 @@
-//! Random histories in which siblings send copies and every node delivers in its own order.
+//! Random legacy histories (U1) in which siblings send copies and every node delivers in its own order.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -9,9 +9,9 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rivenhall_protocol::{
-    Ack, BatchBuilder, Certificate, Committee, Delivery, DuplicateRun, HeaderFields, Height,
-    History, IncarnationView, Limits, LogIndex, Member, Message, MessageId, NodeId, Outline,
-    Position, ProducerRun, Progress, Record, Requirement, SignedHeader, Snapshot, Tip,
+    Ack, BatchBuilder, BatchKind, Certificate, Committee, Delivery, DuplicateRun, HeaderFields,
+    Height, History, IncarnationView, Limits, LogIndex, Member, Message, MessageId, NodeId,
+    Outline, Position, ProducerRun, Progress, Record, Requirement, SignedHeader, Snapshot, Tip,
     TokenTransfers, VerifiedBatch, VerifiedCertificate,
 };
 
@@ -23,7 +23,7 @@ pub(crate) static COMMITTEE: LazyLock<Arc<Committee>> = LazyLock::new(|| {
         ["bank", "bank", "bank", "broker", "broker"].into_iter().zip(0..).map(|(firm, node)| {
             Member { firm: firm.into(), public_key: create_key(NodeId(node)).public_key() }
         });
-    Arc::new(Committee::new(members.collect(), Limits::default()).unwrap())
+    Arc::new(Committee::new_legacy(members.collect(), Limits::default()).unwrap())
 });
 
 /// What all copies of a message share.
@@ -78,8 +78,8 @@ impl RandomHistory {
         history
     }
 
-    /// D4: each node sends an empty batch that depends on every message.
-    pub(crate) fn append_empty_batches(&mut self) {
+    /// U2: each node sends its cut, an empty batch.
+    pub(crate) fn append_cuts(&mut self) {
         for node in COMMITTEE.node_ids() {
             let mut headers = self.batches.iter().map(|it| it.batch.header());
             let parent = headers.rfind(|it| it.sender == node);
@@ -181,21 +181,9 @@ impl RandomHistory {
                 }
             }
             delivered.extend(messages);
-            let header = batch.header();
-            let delivery = Delivery {
-                chain: header.sender,
-                height: header.height,
-                first_sequence: header.first_sequence,
-                message_count: header.message_count,
-                range: header.range,
-                batch: LogIndex(index),
-                proof: LogIndex(index + 1),
-                duplicates,
-                conflict_count: 0,
-                producers: Outline::from_batch(batch).runs,
-                is_own_firm: COMMITTEE.get_firm_of(node).contains(&header.sender),
-                snapshot_cursor: None,
-            };
+            let is_own_firm = COMMITTEE.get_firm_of(node).contains(&batch.header().sender);
+            let delivery =
+                Delivery { duplicates, is_own_firm, ..create_delivery(batch, LogIndex(index)) };
             let records = [
                 Record::Batch(batch.clone()),
                 Record::Certificate(certificate.clone()),
@@ -252,6 +240,7 @@ impl RandomHistory {
         let dependencies =
             if is_liar { Position::zeroed(COMMITTEE.size()) } else { self.get_position(node) };
         let fields = HeaderFields::new_child(&COMMITTEE, node, parent, dependencies);
+        let fields = HeaderFields { kind: BatchKind::Legacy, ..fields };
         let (mut builder, mut messages) = (BatchBuilder::default(), Vec::new());
         for _ in 0..random.random_range(1..=4) {
             let (firm, producer) =
@@ -291,7 +280,11 @@ impl RandomHistory {
     ) {
         let key = create_key(fields.sender);
         let batch = Arc::new(builder.sign(fields, &COMMITTEE, &key).verify(&COMMITTEE).unwrap());
-        self.batches.push(SentBatch { certificate: certify_batch(&batch), batch, messages });
+        self.batches.push(SentBatch {
+            certificate: certify_batch(&batch, &COMMITTEE),
+            batch,
+            messages,
+        });
     }
 }
 
@@ -351,17 +344,39 @@ fn get_next_index(log: &[Group]) -> u64 {
     1 + log.iter().flatten().count() as u64
 }
 
-fn certify_batch(batch: &VerifiedBatch) -> Arc<VerifiedCertificate> {
+/// For a batch of the node's own firm at `index`, which its certificate follows.
+pub(crate) fn create_delivery(batch: &VerifiedBatch, index: LogIndex) -> Delivery {
     let header = batch.header();
-    let mut tips = vec![Tip::default(); COMMITTEE.size()];
+    Delivery {
+        chain: header.sender,
+        height: header.height,
+        first_sequence: header.first_sequence,
+        message_count: header.message_count,
+        range: header.range,
+        batch: index,
+        proof: LogIndex(index.0 + 1),
+        duplicates: Vec::new(),
+        conflict_count: 0,
+        producers: Outline::from_batch(batch).runs,
+        is_own_firm: true,
+        snapshot_cursor: None,
+    }
+}
+
+pub(crate) fn certify_batch(
+    batch: &VerifiedBatch,
+    committee: &Committee,
+) -> Arc<VerifiedCertificate> {
+    let header = batch.header();
+    let mut tips = vec![Tip::default(); committee.size()];
     tips[header.sender.index()] = header.tip();
     let sign_proof = |signer| {
-        let heights = Position::zeroed(COMMITTEE.size());
+        let heights = Position::zeroed(committee.size());
         let progress = Progress::new(heights.clone(), heights);
         let key = create_key(signer);
-        Ack::sign(signer, 1, IncarnationView::default(), tips.clone(), progress, &COMMITTEE, &key)
+        Ack::sign(signer, 1, IncarnationView::default(), tips.clone(), progress, committee, &key)
             .prove_tip(header.sender)
     };
-    let acks = COMMITTEE.node_ids().take(COMMITTEE.quorum()).map(sign_proof).collect();
-    Certificate { headers: vec![header.clone()], acks }.verify(&COMMITTEE).unwrap().into()
+    let acks = committee.node_ids().take(committee.quorum()).map(sign_proof).collect();
+    Certificate { headers: vec![header.clone()], acks }.verify(committee).unwrap().into()
 }

@@ -1,4 +1,4 @@
-//! D4 and G5 after deletion: digests outlive payloads, and a node continues from a snapshot.
+//! D3 and G5 after deletion: legacy fingerprints outlive payloads, and a node continues from a snapshot.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -13,8 +13,9 @@ use rivenhall_storage::{
     prepare_store,
 };
 
-use crate::cluster::{Cluster, Node, create_archive_context, create_payload};
+use crate::cluster::{Cluster, Node, create_committee_context, create_payload, format_file_system};
 use crate::fixture::*;
+use crate::legacy::LegacyBatch;
 
 const SENDER: NodeId = NodeId(0);
 const SIBLING: NodeId = NodeId(2);
@@ -52,28 +53,30 @@ fn list_originals(cluster: &Cluster, node: NodeId) -> Vec<(MessageId, u32)> {
     runs.map(|run| (run.original, run.count)).collect()
 }
 
-/// Cuts `SIBLING` off with an unsent copy of numbers 1 and 2, and returns the copy's IDs.
-fn isolate_sibling_with_copy(cluster: &mut Cluster) -> Cursor {
-    cluster.publish(SIBLING, "payments", 1..=2, create_payload);
-    cluster.nodes[SIBLING.index()].replica.advance(cluster.now);
+/// `SENDER` has delivered numbers up to `last_number`. `SIBLING` is cut off, with an unsent copy of
+/// numbers 1 and 2. No peer takes over its chain, which would drop that.
+fn start_with_late_copy(get_options: fn(NodeId) -> StoreOptions, last_number: u64) -> Cluster {
+    let copy = LegacyBatch { is_delivered: false, ..LegacyBatch::new(SIBLING.0, 1..=2) };
+    let originals = (1..=last_number).map(|number| LegacyBatch::new(SENDER.0, number..=number));
+    let batches = Vec::from_iter(originals.chain([copy]));
+    let mut cluster = Cluster::with_legacy_batches(get_options, &batches);
     cluster.isolate_node(SIBLING);
-    std::mem::take(&mut cluster.published)
+    cluster.is_dropping_probes = true;
+    cluster
 }
 
 /// The others have abandoned `SIBLING` and deleted the originals. It deletes nothing itself.
 fn create_cluster_with_late_copy() -> Cluster {
     let mut cluster =
-        Cluster::with_options(|node| if node == SIBLING { SMALL_OPTIONS } else { OPTIONS });
-    let copies = isolate_sibling_with_copy(&mut cluster);
+        start_with_late_copy(|node| if node == SIBLING { SMALL_OPTIONS } else { OPTIONS }, 30);
     for index in [0, 1, 3] {
         cluster.nodes[index]
             .replica
             .set_abandoned(CommitId(0), &Holder::Node(SIBLING), true)
             .unwrap();
     }
-    publish_batches(&mut cluster, 1..=30);
+    run_for(&mut cluster, 10);
     assert!(cluster.nodes[0].reader.get_earliest_cursor().covers(create_id(0, 20)));
-    cluster.published.merge(&copies);
     cluster
 }
 
@@ -83,6 +86,7 @@ fn assert_late_copy_is_linked(cluster: &mut Cluster) {
     for node in [0, 1, 3].map(NodeId) {
         assert_eq!(list_originals(cluster, node), [(create_id(0, 1), 2)], "node {node}");
     }
+    cluster.is_dropping_probes = false;
 }
 
 #[test]
@@ -144,7 +148,8 @@ fn g5_crash_during_the_installation_leaves_every_chain_skipped() {
 #[test]
 fn g5_snapshot_carries_the_needed_digests() {
     let mut cluster = create_cluster_with_late_copy();
-    cluster.restart_node(BROKER, format_node(BROKER), Settings::default());
+    let file_system = format_file_system(&cluster.committee, BROKER);
+    cluster.restart_node(BROKER, file_system, Settings::default());
     run_for(&mut cluster, 10);
     assert_late_copy_is_linked(&mut cluster);
 }
@@ -263,14 +268,14 @@ fn g5_snapshot_is_causally_closed_even_if_a_floor_is_not() {
 #[test]
 fn g3_concurrent_generations_serve_each_instruction_once() {
     let (mut cluster, archive) = (create_cluster_with_late_copy(), MemoryArchive::default());
-    let (_, mut writer, reader) = open_node(&format_node(SIBLING), SIBLING, SMALL_OPTIONS).unwrap();
+    let (mut writer, reader) = cluster.create_store(SIBLING, SMALL_OPTIONS);
     for group in &cluster.nodes[1].groups {
         writer.commit(group.clone()).unwrap();
     }
     let mut archiver = Archiver::new(
         &reader,
         Arc::new(archive.clone()),
-        create_archive_context(SIBLING),
+        create_committee_context(&cluster.committee, SIBLING),
         Default::default(),
     )
     .unwrap();
@@ -300,7 +305,7 @@ fn g3_concurrent_generations_serve_each_instruction_once() {
 }
 
 #[test]
-fn d4_lost_outlines_are_fetched_from_peers() {
+fn d3_lost_outlines_are_fetched_from_peers() {
     let mut cluster = create_cluster_with_late_copy();
     let file_system = cluster.nodes[BROKER.index()].file_system.clone();
     let names = list_files(&file_system, ".outlines");
@@ -310,7 +315,7 @@ fn d4_lost_outlines_are_fetched_from_peers() {
 }
 
 #[test]
-fn d4_outline_files_are_deleted_once_their_digests_are_released() {
+fn d3_outline_files_are_deleted_after_the_cut() {
     let mut cluster = create_cluster_with_late_copy();
     let measure_outline_bytes = |cluster: &Cluster, index: usize| -> usize {
         let file_system = &cluster.nodes[index].file_system;
@@ -339,7 +344,7 @@ fn d4_outline_files_are_deleted_once_their_digests_are_released() {
 }
 
 #[test]
-fn d4_unreadable_outline_files_are_deleted_once_their_digests_are_released() {
+fn d3_unreadable_outline_files_are_deleted_after_the_cut() {
     let mut cluster = create_cluster_with_late_copy();
     let file_system = cluster.nodes[0].file_system.clone();
     let names = list_files(&file_system, ".outlines");
@@ -363,17 +368,14 @@ fn d4_unreadable_outline_files_are_deleted_once_their_digests_are_released() {
 }
 
 #[test]
-fn d4_archive_replaces_the_outline_files() {
-    let mut cluster = Cluster::new(OPTIONS);
+fn d3_archive_replaces_the_outline_files() {
+    let mut cluster = start_with_late_copy(|_| OPTIONS, 60);
     let archives = [0, 1, 3].map(|node| (NodeId(node), MemoryArchive::default()));
     archives.iter().for_each(|(node, archive)| cluster.reopen_node(*node, Some(archive)));
-    cluster.run_until_ready();
-    let copies = isolate_sibling_with_copy(&mut cluster);
-    publish_batches(&mut cluster, 1..=60);
+    run_for(&mut cluster, 10);
     assert!(cluster.nodes[0].reader.get_floor_cursor().covers(create_id(0, 40)));
     assert_eq!(list_files(&cluster.nodes[0].file_system, ".outlines"), [""; 0]);
     assert_late_copy_is_linked(&mut cluster);
-    cluster.published.merge(&copies);
     publish_batches(&mut cluster, 61..=62);
     for number in 1..=20 {
         cluster.publish(BROKER, "quotes", number..=number, create_payload);
@@ -424,8 +426,7 @@ fn g5_outlines_beyond_the_disk_budget_are_not_stored() {
     let query = Query::StoreOutlines(postcard::from_bytes(&attestation.body.unwrap()).unwrap());
     for (disk_budget_bytes, expected) in [(3 << 10, false), (64 << 10, true)] {
         let options = StoreOptions { disk_budget_bytes, ..OPTIONS };
-        let answer =
-            open_node(&format_node(BROKER), BROKER, options).unwrap().2.answer_query(query.clone());
+        let answer = cluster.create_store(BROKER, options).1.answer_query(query.clone());
         assert!(matches!(answer, Answer::StoreOutlines { is_stored } if is_stored == expected));
     }
 }
@@ -469,14 +470,13 @@ fn g5_snapshot_that_a_consumer_has_already_passed_is_released_in_an_idle_cluster
 }
 
 #[test]
-fn d4_fingerprints_of_a_damaged_batch_that_every_peer_has_deleted_are_fetched_as_outlines() {
+fn d3_fingerprints_of_a_damaged_batch_that_every_peer_has_deleted_are_fetched_as_outlines() {
     let mut cluster =
-        Cluster::with_options(|node| if node < SIBLING { OPTIONS } else { SMALL_OPTIONS });
-    isolate_sibling_with_copy(&mut cluster);
+        start_with_late_copy(|node| if node < SIBLING { OPTIONS } else { SMALL_OPTIONS }, 60);
     for node in &mut cluster.nodes[..2] {
         node.replica.set_abandoned(CommitId(0), &Holder::Node(SIBLING), true).unwrap();
     }
-    publish_batches(&mut cluster, 1..=60);
+    run_for(&mut cluster, 10);
     cluster.nodes[BROKER.index()].write_checkpoint();
     cluster.nodes[BROKER.index()].file_system.remove_file(FIRST_SEGMENT).unwrap();
     cluster.reopen_node(BROKER, None);

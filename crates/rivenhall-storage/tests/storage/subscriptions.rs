@@ -12,6 +12,7 @@ use crate::fixture::{
     HISTORY, HistoryStore, NODE, SMALL_OPTIONS, create_id, format_node, list_delivered_ids,
     read_from_cursor, read_visible_ids,
 };
+use crate::legacy::LegacyBatch;
 
 #[test]
 fn cursor_after_any_message_resumes_on_any_node_in_local_order() {
@@ -43,14 +44,9 @@ fn cursor_ahead_of_the_node_is_served_once_delivered() {
 
 #[test]
 fn each_instruction_is_shown_once_whichever_copies_the_cursor_covers() {
-    let mut cluster = Cluster::new(SMALL_OPTIONS);
-    for numbers in [1..=3, 4..=5] {
-        for node in 0..3 {
-            cluster.publish(NodeId(node), "orders", numbers.clone(), create_payload);
-        }
-        cluster.run_until_delivered();
-    }
-    // On all three chains, a message's sequence equals its producer sequence.
+    let batches = LegacyBatch::list_copies([1..=3, 4..=5]);
+    let mut cluster = Cluster::with_legacy_batches(|_| SMALL_OPTIONS, &batches);
+    cluster.run_until_delivered();
     for reader in [cluster.nodes[1].reader.clone(), cluster.reopen_reader(NodeId(3))] {
         for combination in 0..6 * 6 * 6 {
             let covered = [combination % 6, combination / 6 % 6, combination / 36];
@@ -71,9 +67,10 @@ fn each_instruction_is_shown_once_whichever_copies_the_cursor_covers() {
 
 #[test]
 fn different_contents_under_one_number_are_both_shown() {
-    let mut cluster = Cluster::new(SMALL_OPTIONS);
-    cluster.publish(NodeId(0), "orders", 1..=3, create_payload);
-    cluster.publish(NodeId(1), "orders", 1..=3, |number| create_payload(number | 1));
+    let other =
+        LegacyBatch { create_payload: |it| create_payload(it | 1), ..LegacyBatch::new(1, 1..=3) };
+    let batches = [LegacyBatch::new(0, 1..=3), other];
+    let mut cluster = Cluster::with_legacy_batches(|_| SMALL_OPTIONS, &batches);
     cluster.run_until_delivered();
     let ids = BTreeSet::from_iter(read_from_cursor(&cluster.nodes[3].reader, Cursor::default()));
     assert_eq!(ids.len(), 4);

@@ -18,7 +18,7 @@ pub(crate) enum Command {
     /// Combine the firms' member files into a committee file
     ///
     /// The same member files give the same bytes in any order. An existing output file keeps its
-    /// limits, and is replaced only if the digest stays the same.
+    /// format and limits, and is replaced only if the digest stays the same.
     Assemble {
         /// The member.toml of every firm
         #[arg(value_name = "MEMBER_FILE", required = true)]
@@ -62,7 +62,9 @@ fn assemble_committee(
     let existing = existing.transpose().context("--output exists, and is not a committee file")?;
     let limits = limits_path.map(load_toml).transpose()?;
     let limits = limits.or_else(|| existing.as_ref().map(|(file, _)| file.limits.clone()));
-    let assembled = AssembledCommittee::new(member_paths, limits.unwrap_or_default())?;
+    let format = existing.as_ref().map_or(Some(Committee::FORMAT), |(file, _)| file.format);
+    let assembled =
+        AssembledCommittee::with_format(member_paths, limits.unwrap_or_default(), format)?;
     if let Some((_, existing)) = existing {
         ensure!(
             existing.digest() == assembled.committee.digest(),

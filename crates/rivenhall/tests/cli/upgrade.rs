@@ -3,6 +3,7 @@
 use std::process::Command;
 
 use rivenhall_node::provision::PORTS_PER_NODE;
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::cluster::Workspace;
@@ -358,6 +359,95 @@ async fn released_snapshot_stays_the_start_of_the_history(release: &str) {
     assert_history(workspace, 0, &messages, Some(&earliest)).await;
     assert_intact(workspace, 0, &[1, 0, 0, 0]).await;
     assert_publishing_continues(workspace, &nodes, get_next_numbers(&messages), &[0]).await;
+}
+
+/// Publishes the released `message` again through `node`, and returns its receipt.
+async fn retry_message(workspace: &Workspace, node: usize, message: &Value) -> Value {
+    let requirements = message["requires"].as_array().unwrap().iter();
+    let requirements =
+        String::from_iter(requirements.map(|it| format!(" --requires {}", it.as_str().unwrap())));
+    let command = format!(
+        "publish --profile node-{node}/client.toml --producer {} --first-sequence {} --subject {}{requirements}",
+        get_text(message, "producer"),
+        message["producer_sequence"],
+        get_text(message, "subject"),
+    );
+    let result = workspace.spawn(&command).finish_with_input(get_text(message, "payload")).await;
+    result.expect_json_lines().remove(0)
+}
+
+/// U2: both firms' last released messages keep their receipts, and their producers continue on every
+/// node that has not equivocated. Then the first producer leaves a killed node.
+async fn assert_producers_continue(release: &str, name: &str, node_count: usize) {
+    let workspace = &extract_cluster(release, name, node_count);
+    let senders = if ["default", "closed"].contains(&name) { 0..3 } else { 0..4 };
+    let mut processes = Vec::from_iter((0..node_count).map(|node| workspace.spawn_node(node)));
+    for node in senders.clone() {
+        workspace.wait_for_status(node, "ready", true).await;
+    }
+    let messages = read_expected(workspace, "messages.jsonl");
+    let mut next_numbers = get_next_numbers(&messages);
+    // Its unconfirmed message is not among the expected ones.
+    next_numbers[0] += u64::from(name == "interrupted");
+    let mut publish_next = async |node: usize| {
+        let (firm, number) = (node / 2, &mut next_numbers[node / 2]);
+        let flags = format!("--producer payments-{firm} --first-sequence {number}");
+        let receipts = workspace.publish(&format!("node-{node}"), &flags, "new").await;
+        let receipt = receipts.expect_json_lines().remove(0);
+        assert!(get_text(&receipt, "id").starts_with(&format!("{node}:")), "{name}: {receipt}");
+        *number += 1;
+    };
+    for node in senders.rev() {
+        let producer = format!("payments-{}", node / 2);
+        // The last one of "interrupted" has two copies.
+        let mut released = messages.iter().filter(|it| it["payload"] != "copied");
+        let message = released.rfind(|it| it["producer"] == producer).unwrap();
+        let receipt = retry_message(workspace, node, message).await;
+        assert_eq!(
+            (&receipt["id"], &receipt["duplicate"]),
+            (&message["id"], &true.into()),
+            "{name}"
+        );
+        publish_next(node).await;
+    }
+    // The failover needs a quorum without node 0.
+    for node in 1..node_count {
+        let is_voting =
+            |status: &Value| !status["not_ready_reason"].to_string().contains("recover");
+        workspace.wait_until_status(node, is_voting).await;
+    }
+    processes[0].send_signal(Signal::KILL);
+    processes[0].wait_for_exit().await;
+    publish_next(1).await;
+}
+
+/// Defines a module with one test of [`assert_producers_continue`] for each cluster of `release`.
+macro_rules! test_producers {
+    ($module:ident, $release:literal, [$($name:ident: $node_count:literal),+]) => {
+        mod $module {
+            $(#[tokio::test]
+            async fn $name() {
+                super::assert_producers_continue($release, stringify!($name), $node_count).await;
+            })+
+        }
+    };
+}
+
+test_producers!(producers_of_4ccb195, "4ccb195", [default: 4, compacted: 7]);
+test_producers!(producers_of_7fc9b6a, "7fc9b6a", [default: 4, compacted: 7, repaired: 4]);
+test_producers!(producers_of_5fc7d67, "5fc7d67", [
+    default: 4, compacted: 7, repaired: 4, duplicates: 4, interrupted: 4, closed: 4, recovering: 4, snapshot: 4
+]);
+
+/// The rotation of a firm's authority assembles the file again.
+#[tokio::test]
+async fn assembling_a_released_committee_again_keeps_its_digest() {
+    let workspace = &extract_cluster("5fc7d67", "default", 4);
+    let command =
+        "committee assemble --output committee.toml firm-0/member.toml firm-1/member.toml";
+    workspace.run(command).await.expect_success();
+    let command = "evidence verify --committee committee.toml expected/evidence.json";
+    workspace.run(command).await.expect_output(&["valid: node 3"]);
 }
 
 /// Defines a module that runs each of `tests` on the files of `release`.

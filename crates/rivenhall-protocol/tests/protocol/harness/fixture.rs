@@ -59,30 +59,38 @@ impl Fixture {
         Self { committee: Arc::new(Committee::new(members, limits).unwrap()) }
     }
 
+    /// U1: the same members and limits, in a committee of an earlier release. Its drafts are legacy
+    /// batches, up to a chain's first [`BatchDraft::end_legacy_history`].
+    pub(crate) fn into_legacy(self) -> Self {
+        let members = self.committee.node_ids().map(|node| Member {
+            firm: self.committee.firm_name(node).into(),
+            public_key: self.committee.public_key(node),
+        });
+        let committee = Committee::new_legacy(members.collect(), self.committee.limits().clone());
+        Self { committee: Arc::new(committee.unwrap()) }
+    }
+
     /// An empty batch at height 1, without dependencies.
     pub(crate) fn draft_first(&self, sender: u16) -> BatchDraft<'_> {
-        let dependencies = Position::zeroed(self.committee.size());
-        self.draft_batch(HeaderFields::new_child(
-            &self.committee,
-            NodeId(sender),
-            None,
-            dependencies,
-        ))
+        self.draft_batch(NodeId(sender), None, Position::zeroed(self.committee.size()))
     }
 
     /// An empty batch with the dependencies of `parent`.
     pub(crate) fn draft_child(&self, parent: &Batch) -> BatchDraft<'_> {
         let header = &parent.header;
-        let dependencies = header.dependencies.clone();
-        self.draft_batch(HeaderFields::new_child(
-            &self.committee,
-            header.sender,
-            Some(header),
-            dependencies,
-        ))
+        self.draft_batch(header.sender, Some(header), header.dependencies.clone())
     }
 
-    fn draft_batch(&self, fields: HeaderFields) -> BatchDraft<'_> {
+    fn draft_batch(
+        &self,
+        sender: NodeId,
+        parent: Option<&Header>,
+        dependencies: Position,
+    ) -> BatchDraft<'_> {
+        let mut fields = HeaderFields::new_child(&self.committee, sender, parent, dependencies);
+        if parent.map_or(self.committee.has_legacy_history(), |it| it.is_legacy()) {
+            fields.kind = BatchKind::Legacy;
+        }
         BatchDraft { committee: &self.committee, fields, builder: BatchBuilder::default() }
     }
 
@@ -281,6 +289,10 @@ impl BatchDraft<'_> {
     pub(crate) fn edit_header(mut self, edit: impl FnOnce(&mut HeaderFields)) -> Self {
         edit(&mut self.fields);
         self
+    }
+
+    pub(crate) fn end_legacy_history(self) -> Self {
+        self.edit_header(|fields| fields.kind = BatchKind::Regular)
     }
 
     pub(crate) fn sign_transfer(self, token: Token, recipient: u16) -> Batch {
