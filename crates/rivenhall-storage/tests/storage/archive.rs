@@ -23,7 +23,7 @@ use crate::cluster::{
 use crate::fixture::{
     FIRST_SEGMENT, HISTORY, HistoryStore, NODE, SEGMENT_HEADER_BYTES, SMALL_OPTIONS,
     audit_messages, create_id, format_node, get_record_bytes, list_delivered_ids, list_files,
-    open_node, read_file, read_from_cursor, read_visible_ids,
+    read_file, read_from_cursor, read_visible_ids,
 };
 use crate::legacy::LegacyBatch;
 

@@ -417,7 +417,7 @@ async fn assert_producers_continue(release: &str, name: &str, node_count: usize)
         workspace.wait_until_status(node, is_voting).await;
     }
     processes[0].send_signal(Signal::KILL);
-    processes[0].wait_for_exit().await;
+    assert_eq!(processes[0].wait_for_exit().await.status, None);
     publish_next(1).await;
 }
 
