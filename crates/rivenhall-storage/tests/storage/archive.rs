@@ -18,12 +18,12 @@ use rivenhall_storage::{
 };
 
 use crate::cluster::{
-    COMMITTEE, Cluster, Node, create_archive_context, create_committee_context, create_payload,
+    COMMITTEE, Cluster, create_archive_context, create_committee_context, create_payload,
 };
 use crate::fixture::{
     FIRST_SEGMENT, HISTORY, HistoryStore, NODE, SEGMENT_HEADER_BYTES, SMALL_OPTIONS,
-    audit_messages, create_id, format_node, get_record_bytes, list_delivered_ids, list_files,
-    read_file, read_from_cursor, read_visible_ids,
+    audit_messages, create_id, format_node, get_record_bytes, list_files, read_file,
+    read_from_cursor, read_visible_ids,
 };
 use crate::legacy::LegacyBatch;
 
@@ -240,9 +240,7 @@ fn instruction_is_shown_once_if_the_archive_and_the_log_order_its_copies_differe
     let (mut cluster, archive) =
         create_legacy_cluster(|_| OPTIONS, &LegacyBatch::list_copies([1..=1]));
     cluster.run_idle_steps();
-    let list_ids = |node: &Node| list_delivered_ids(node.groups.iter().flatten());
-    let peer = cluster.nodes.iter().find(|it| list_ids(it)[0] != list_ids(&cluster.nodes[0])[0]);
-    let (mut records, first_id) = (peer.unwrap().groups.concat(), list_ids(peer.unwrap())[0]);
+    let (mut records, first_id) = (cluster.nodes[1].groups.concat(), create_id(1, 1));
 
     // The new log has the peer's order, and its first segment ends with the first delivery.
     let position = records.iter().position(|(_, record)| matches!(record, Record::Delivery(_)));
@@ -265,7 +263,7 @@ fn instruction_is_shown_once_if_the_archive_and_the_log_order_its_copies_differe
 
     let context = create_committee_context(&cluster.committee, NODE);
     let _archiver = Archiver::new(&reader, Arc::new(archive), context, Default::default()).unwrap();
-    assert_eq!(read_from_cursor(&reader, Cursor::default()), list_ids(&cluster.nodes[0])[..1]);
+    assert_eq!(read_from_cursor(&reader, Cursor::default()), [create_id(0, 1)]);
 }
 
 #[test]

@@ -136,7 +136,7 @@ impl Cluster {
     /// cursor of the latter.
     fn publish_backlog_after_unsent_message(&mut self, node: NodeId) -> Cursor {
         self.run_until_ready();
-        self.publish(node, "late", 1..=1, |_| vec![1]);
+        self.publish(node, &format!("~{node}:1-late"), 1..=1, |_| vec![1]);
         self.nodes[node.index()].replica.advance(self.now);
         self.isolate_node(node);
         let unsent = std::mem::take(&mut self.published);
@@ -180,7 +180,7 @@ impl Cluster {
 }
 
 #[test]
-fn g7_recovery_reaches_the_cursor_of_a_consumer_that_lacks_a_concurrent_message() {
+fn g4_recovery_reaches_the_cursor_of_a_consumer_that_lacks_a_concurrent_message() {
     for (is_consumer_late, are_peers_restarted) in [(false, false), (true, false), (false, true)] {
         let mut cluster = Cluster::new(create_options(64 * BUDGET_BYTES));
         let file_system = cluster.nodes[SMALL_NODE.index()].file_system.clone();
@@ -202,16 +202,11 @@ fn g7_recovery_reaches_the_cursor_of_a_consumer_that_lacks_a_concurrent_message(
             .unwrap();
         cluster.restart_with_consumer(SMALL_NODE, file_system.clone());
         if is_consumer_late {
-            // Neither a full disk nor a restart may end the order.
             run_for(&mut cluster, 40);
             cluster.restart_with_consumer(SMALL_NODE, file_system);
         }
-        cluster.commit_cursor(SMALL_NODE, &cursor);
-        cluster.run_until_delivered();
+        assert_eq!(cluster.consume_ahead(SMALL_NODE, cursor), [create_id(2, 1)]);
         cluster.run_until_ready();
-        cluster.run_idle_steps();
-        let reader = &cluster.nodes[SMALL_NODE.index()].reader;
-        assert_eq!(read_from_cursor(reader, cursor), [create_id(2, 1)]);
         cluster.assert_within_budget(SMALL_NODE.index());
     }
 }

@@ -1,5 +1,6 @@
 //! Clusters that start from the logs of a release without tokens (U1), and so can hold copies (D3).
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, LazyLock};
 
@@ -21,16 +22,16 @@ pub(crate) static LEGACY_COMMITTEE: LazyLock<Arc<Committee>> = LazyLock::new(|| 
     Arc::new(Committee::new_legacy(members.collect(), COMMITTEE.limits().clone()).unwrap())
 });
 
-/// Consecutive numbers of one producer, which only the log of `sender` holds. The batch has no
-/// dependency, so it is concurrent with every other chain.
+/// Consecutive numbers of one producer. The batch has no dependency, so it is concurrent with every
+/// other chain.
 #[derive(Clone)]
 pub(crate) struct LegacyBatch {
     pub(crate) sender: NodeId,
     pub(crate) producer: &'static str,
     pub(crate) numbers: RangeInclusive<u64>,
     pub(crate) create_payload: fn(u64) -> Vec<u8>,
-    /// Otherwise it has no certificate.
-    pub(crate) is_delivered: bool,
+    /// Only the logs of these nodes and of `sender` hold it. They must hold none of its copies.
+    pub(crate) deliverers: Vec<u16>,
 }
 
 impl LegacyBatch {
@@ -40,7 +41,7 @@ impl LegacyBatch {
             producer: "payments",
             numbers,
             create_payload,
-            is_delivered: true,
+            deliverers: vec![sender],
         }
     }
 
@@ -70,15 +71,25 @@ impl LegacyBatch {
         builder.sign(fields, committee, &create_key(self.sender)).verify(committee).unwrap()
     }
 
-    /// Its records, which start at `index`.
-    fn create_records(&self, batch: &Arc<VerifiedBatch>, index: LogIndex) -> Vec<Record> {
+    /// Its records in the log of `node`, which start at `index`.
+    fn create_records(
+        &self,
+        batch: &Arc<VerifiedBatch>,
+        node: NodeId,
+        index: LogIndex,
+    ) -> Vec<Record> {
         let mut records = vec![Record::Batch(batch.clone())];
-        if self.is_delivered {
+        if self.deliverers.contains(&node.0) {
+            let is_own_firm = LEGACY_COMMITTEE.get_firm_of(node).contains(&self.sender);
             let complete_run =
                 |run| ProducerRun { previous_number: self.numbers.start() - 1, ..run };
             let producers = Outline::from_batch(batch).runs.into_iter().map(complete_run).collect();
             records.push(Record::Certificate(certify_batch(batch, &LEGACY_COMMITTEE)));
-            records.push(Record::Delivery(Delivery { producers, ..create_delivery(batch, index) }));
+            records.push(Record::Delivery(Delivery {
+                producers,
+                is_own_firm,
+                ..create_delivery(batch, index)
+            }));
         }
         records
     }
@@ -90,25 +101,32 @@ impl Cluster {
         get_options: impl Fn(NodeId) -> StoreOptions,
         batches: &[LegacyBatch],
     ) -> Self {
-        let mut last_ids = Vec::new();
+        let (mut last_ids, mut logs) = (Vec::new(), vec![Vec::new(); LEGACY_COMMITTEE.size()]);
         let file_systems = Vec::from_iter(LEGACY_COMMITTEE.node_ids().map(|node| {
             let file_system = format_file_system(&LEGACY_COMMITTEE, node);
             let (directory, committee) = (Arc::new(file_system.clone()), LEGACY_COMMITTEE.clone());
             let mut writer = open_store(directory, committee, node, get_options(node)).unwrap().1;
-            let (mut parent, mut index) = (None, 1);
-            for legacy in batches.iter().filter(|it| it.sender == node) {
-                let batch = Arc::new(legacy.sign(parent.as_deref()));
-                let records = legacy.create_records(&batch, LogIndex(index));
+            let (mut parents, mut index) = (BTreeMap::<_, Arc<_>>::new(), 1);
+            for legacy in
+                batches.iter().filter(|it| it.sender == node || it.deliverers.contains(&node.0))
+            {
+                let batch = Arc::new(legacy.sign(parents.get(&legacy.sender).map(Arc::as_ref)));
+                let records = legacy.create_records(&batch, node, LogIndex(index));
                 let group = Vec::from_iter((index..).map(LogIndex).zip(records));
                 index += group.len() as u64;
-                writer.commit(group).unwrap();
-                last_ids.push(MessageId { sender: node, sequence: batch.header().last_sequence() });
-                parent = Some(batch);
+                writer.commit(group.clone()).unwrap();
+                logs[node.index()].push(group);
+                last_ids.push(MessageId {
+                    sender: legacy.sender,
+                    sequence: batch.header().last_sequence(),
+                });
+                parents.insert(legacy.sender, batch);
             }
             file_system
         }));
         let mut cluster = Self::start(LEGACY_COMMITTEE.clone(), file_systems, get_options);
         cluster.published.extend(last_ids);
+        cluster.nodes.iter_mut().zip(logs).for_each(|(node, groups)| node.groups = groups);
         cluster
     }
 }

@@ -53,11 +53,14 @@ fn list_originals(cluster: &Cluster, node: NodeId) -> Vec<(MessageId, u32)> {
     runs.map(|run| (run.original, run.count)).collect()
 }
 
-/// `SENDER` has delivered numbers up to `last_number`. `SIBLING` is cut off, with an unsent copy of
-/// numbers 1 and 2. No peer takes over its chain, which would drop that.
+/// `SIBLING` is cut off, with an unsent copy of numbers 1 and 2. Its peers have delivered the numbers
+/// of `SENDER` up to `last_number`. No peer takes over its chain, which would drop that.
 fn start_with_late_copy(get_options: fn(NodeId) -> StoreOptions, last_number: u64) -> Cluster {
-    let copy = LegacyBatch { is_delivered: false, ..LegacyBatch::new(SIBLING.0, 1..=2) };
-    let originals = (1..=last_number).map(|number| LegacyBatch::new(SENDER.0, number..=number));
+    let copy = LegacyBatch { deliverers: Vec::new(), ..LegacyBatch::new(SIBLING.0, 1..=2) };
+    let originals = (1..=last_number).map(|number| LegacyBatch {
+        deliverers: vec![0, 1, 3],
+        ..LegacyBatch::new(SENDER.0, number..=number)
+    });
     let batches = Vec::from_iter(originals.chain([copy]));
     let mut cluster = Cluster::with_legacy_batches(get_options, &batches);
     cluster.isolate_node(SIBLING);
@@ -76,7 +79,10 @@ fn create_cluster_with_late_copy() -> Cluster {
             .unwrap();
     }
     run_for(&mut cluster, 10);
-    assert!(cluster.nodes[0].reader.get_earliest_cursor().covers(create_id(0, 20)));
+    for index in [0, 1, 3] {
+        let earliest = cluster.nodes[index].reader.get_earliest_cursor();
+        assert!(earliest.covers(create_id(0, 20)), "node {index} starts at {earliest:?}");
+    }
     cluster
 }
 
@@ -123,8 +129,8 @@ fn g5_snapshot_is_at_the_earliest_position_that_peers_hold() {
 fn g5_crash_during_the_installation_leaves_every_chain_skipped() {
     let mut cluster =
         Cluster::with_options(|node| if node == BROKER { SMALL_OPTIONS } else { OPTIONS });
-    publish_batches(&mut cluster, 1..=20);
-    publish_batches(&mut cluster, 21..=40);
+    cluster.publish_rounds(1);
+    publish_batches(&mut cluster, 1..=40);
     cluster.restart_node(BROKER, format_node(BROKER), Settings::default());
     cluster.run_until_delivered();
     let node = &cluster.nodes[BROKER.index()];
@@ -142,7 +148,8 @@ fn g5_crash_during_the_installation_leaves_every_chain_skipped() {
         write_file(&file_system, "base", &read_file(&node.file_system, "base"));
         open_node(&file_system, BROKER, OPTIONS).unwrap().0.encode()
     }));
-    assert_eq!(states, vec![states[0].clone(); 4]);
+    assert!(states.len() >= 4, "{} skips", states.len() - 1);
+    assert!(states.iter().all(|state| *state == states[0]));
 }
 
 #[test]

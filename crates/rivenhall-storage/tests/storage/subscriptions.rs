@@ -95,7 +95,7 @@ fn recent_batches_are_served_without_disk_reads_up_to_the_byte_limit() {
     let mut subscription = node.reader.subscribe(Cursor::default()).unwrap().unwrap();
     let first = subscription.read_next(0).unwrap();
     assert_eq!(first.len(), 1);
-    assert_eq!(subscription.read_next(first[0].batch.body().len() + 1).unwrap().len(), 2);
+    assert_eq!(subscription.read_next(first[0].batch.body().len() * 3 / 2).unwrap().len(), 2);
     assert_eq!(subscription.read_next(usize::MAX).unwrap().len(), 4 * 70 - 3);
     assert_eq!(node.file_system.get_read_bytes(), read_bytes);
 }

@@ -45,7 +45,7 @@ type Entries = Vec<(LogIndex, Delivery)>;
 /// The first chunk holds an order, 1:1, and a later cancellation, 3:1. Returns their entries too.
 fn archive_order_and_cancellation() -> (Cluster, MemoryArchive, Entries) {
     let (mut cluster, archive) = (Cluster::new(SMALL_OPTIONS), MemoryArchive::default());
-    for (node, producer) in [(1, "orders"), (3, "cancellations")] {
+    for (node, producer) in [(1, "~1:1-orders"), (3, "cancellations")] {
         cluster.publish(NodeId(node), producer, 1..=1, create_payload);
         cluster.run_until_delivered();
     }
