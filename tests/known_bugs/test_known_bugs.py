@@ -26,10 +26,6 @@ RELEASE_VARIABLE = "RIVENHALL_RELEASED_BINARY_DIRECTORY"
 DEFAULT_NAMES = [
     "old_disk_forks_id",
 ]
-# This bug is fixed for an intact disk, and remains with `--lost-disk`.
-RETURNING_NODE_PATH = (
-    Path(__file__).with_name("scripts") / "returning_node_waits_for_waiting_consumer.py"
-)
 
 
 class BugShownError(Exception):
@@ -40,14 +36,6 @@ class BugShownError(Exception):
 @pytest.mark.xfail(raises=BugShownError, strict=False, reason="a known issue in README.md")
 @pytest.mark.parametrize("path", SCRIPT_PATHS, ids=lambda path: path.stem)
 def test_bug_is_fixed(path, tmp_path):
-    run_script(path, ["--lost-disk"] if path == RETURNING_NODE_PATH else [], tmp_path)
-
-
-def test_returning_node_with_an_intact_disk_catches_up(tmp_path):
-    run_script(RETURNING_NODE_PATH, [], tmp_path)
-
-
-def run_script(path, arguments, tmp_path):
     if path.stem not in DEFAULT_NAMES and not os.environ.get("RIVENHALL_ALL_KNOWN_BUGS"):
         pytest.skip("set RIVENHALL_ALL_KNOWN_BUGS=1 to run it")
     if RELEASE_VARIABLE in path.read_text() and RELEASE_VARIABLE not in os.environ:
@@ -58,7 +46,7 @@ def run_script(path, arguments, tmp_path):
     port_range = f"{first_port}-{first_port + PORTS_PER_WORKER - 1}"
     with (tmp_path / "output").open("w") as output:
         process = subprocess.Popen(
-            [sys.executable, path, *arguments],
+            [sys.executable, path],
             env=os.environ | {"RIVENHALL_PORT_RANGE": port_range},
             stdin=subprocess.DEVNULL,
             stdout=output,

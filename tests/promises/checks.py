@@ -150,8 +150,7 @@ def check_p5_totality(record: Record) -> Iterator[str]:
 
 
 def check_p6_exactly_once(record: Record) -> Iterator[str]:
-    """A lying firm can reuse a number for other content, but cannot skip one."""
-    lying_firms = {record.plan.get_firm(node) for node in record.plan.liars}
+    """Not even a lying firm can reuse a number, or skip one."""
     for history in record.histories:
         counts = Counter(row.message for row in history.deliveries)
         yield from (f"{history.name} has {key} {n} times" for key, n in counts.items() if n > 1)
@@ -159,7 +158,7 @@ def check_p6_exactly_once(record: Record) -> Iterator[str]:
         for message in (message for message in counts if message.producer):
             previous = numbers[message.firm, message.producer]
             has_gap = message.number > previous + 1 and not history.subject_prefix
-            if has_gap or (message.number <= previous and message.firm not in lying_firms):
+            if has_gap or message.number <= previous:
                 yield f"{history.name} has {message} directly after number {previous}"
             numbers[message.firm, message.producer] = max(previous, message.number)
 

@@ -23,6 +23,7 @@ from rivenhall.testing import LocalCluster
 # Seven nodes tolerate two faults: the lying node, and one that is killed. firm-3 has only node 6.
 HONEST_FIRMS, HONEST_NODES = ["firm-0", "firm-1", "firm-3"], [0, 1, 2, 3, 6]
 # Node 5 copies each message of node 4 under the same number, with the last digit incremented.
+# It lacks the token, so no copy is certified.
 LYING_FIRM, LYING_FIRM_PROFILE, LYING_NODE = "firm-2", "node-4", 5
 
 ACCOUNTS = ["bonds", "fx", "repo"]
@@ -55,11 +56,11 @@ def submit_instructions(firm: Firm, rng: random.Random, stop: threading.Event) -
 
 
 def publish_conflicts(payments: Producer, risk: Producer) -> None:
-    """Each iteration uses five numbers, and in the end moves 100 + 101 + 101 to firm-0."""
+    """Each iteration uses five numbers, and in the end moves 100 to firm-0."""
     for _ in range(LYING_ITERATIONS_PER_FAULT):
         limit = risk.publish("ledger.limit", b"fx 100")
         requires = [f"{LYING_FIRM}/risk/{limit.producer_sequence}"]
-        # Only the second content of the limit change allows 101, and neither allows 102.
+        # Only a second content of the limit change would allow 101.
         for amount in (100, 101, 50):
             order = payments.publish("ledger.order", b"fx firm-0 %d" % amount, requires=requires)
         order_key = f"{LYING_FIRM}/payments/{order.producer_sequence}"
@@ -154,8 +155,7 @@ def test_tables_end_equal_after_crashes_and_conflicts(seed: str, tmp_path: Path)
         for lying_load in lying_loads:
             lying_load.result()
         lying_iteration_count = LYING_ITERATIONS_PER_FAULT * len(lying_loads)
-        conflict_count = 5 * lying_iteration_count
-        instruction_count = len(submitted) + 2 * conflict_count
+        instruction_count = len(submitted) + 5 * lying_iteration_count
         tables = []
         for firm in firms:
             firm.wait_for_condition("bool_and(message_id IS NOT NULL) FROM outbox")
@@ -167,10 +167,10 @@ def test_tables_end_equal_after_crashes_and_conflicts(seed: str, tmp_path: Path)
     assert confirmed_keys <= {key for key, *_ in submitted}
     applied = [(key, *content) for key, _, *content, _ in tables[0]["instructions"]]
     assert [row for row in applied if not row[0].startswith(LYING_FIRM)] == submitted
-    assert len(tables[0]["conflicts"]) == conflict_count > 0
+    assert tables[0]["conflicts"] == []
     expected_positions = compute_positions(submitted)
-    lying_amount = 302 * lying_iteration_count
+    lying_amount = 100 * lying_iteration_count
     expected_positions.update({"firm-0": lying_amount, LYING_FIRM: -lying_amount})
     assert Counter(dict(tables[0]["positions"])) == expected_positions
     assert "rolled-back" not in expected_positions
-    print(f"seed {seed}: {len(submitted)} honest instructions, {conflict_count} conflicts")
+    print(f"seed {seed}: {len(submitted)} honest instructions")

@@ -78,7 +78,7 @@ async fn nodes_of_the_firm_stop_in_turn_under_load() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn racing_nodes_yield_each_instruction_once_at_every_subscriber() {
-    const MIN_RACE_COUNT: usize = 60;
+    const ROUND_COUNT: u64 = 12;
     let mut cluster = Cluster::start().await;
     let mut clients = Vec::new();
     for node in 0..NODE_COUNT {
@@ -89,33 +89,27 @@ async fn racing_nodes_yield_each_instruction_once_at_every_subscriber() {
     };
     let live_subscribers = [0, 1, 2, 3].map(|index| subscribe_at(index, Cursor::default()));
 
-    // Each round gives the same messages to both nodes at once, until enough were certified twice.
-    // The producer is unnamed, because D6 lets only one node at a time send a named one's numbers.
-    let unix_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-    let name = Some(ProducerName::new_unnamed(unix_ms, [1; 16]));
-    let create_options = |number| ProducerOptions { name: name.clone(), ..create_options(number) };
+    // Each round gives the same messages to both nodes at once.
     let options = ProducerOptions { request_certificates: true, ..create_options(1) };
     let producers = [0, 1].map(|index| clients[index].create_producer(options.clone()).unwrap());
-    let (mut order_count, mut raced_ids) = (0, Vec::new());
+    let (mut order_count, mut receipt_ids) = (0, HashSet::new());
     let race = async {
-        while raced_ids.len() < MIN_RACE_COUNT {
+        for _ in 0..ROUND_COUNT {
             let numbers = [1, 2, 3, 4, 5].map(|offset| order_count + offset);
             order_count += numbers.len() as u64;
             let first_outcomes = publish_orders(&producers[0], numbers).await;
             let second_outcomes = publish_orders(&producers[1], numbers).await;
             for (first, second) in first_outcomes.into_iter().zip(second_outcomes) {
                 let (first, second) = (expect_receipt(first).await, expect_receipt(second).await);
-                assert_eq!(first.fingerprint, second.fingerprint);
-                if !first.duplicate && !second.duplicate {
-                    assert_eq!((first.id.sender, second.id.sender), (NodeId(0), NodeId(1)));
-                    raced_ids.push([first.id, second.id]);
-                }
+                assert_eq!((first.id, first.fingerprint), (second.id, second.fingerprint));
+                assert_ne!(first.duplicate, second.duplicate);
+                receipt_ids.insert(first.id);
             }
         }
     };
     run_with_timeout(race).await;
 
-    // The last order follows every copy, so a subscriber that reaches it has seen any repeat.
+    // The last order follows every other, so a subscriber that reaches it has seen any repeat.
     order_count += 1;
     let last_order = create_order(order_count).with_after_cursor(&clients[1].get_observed_cursor());
     expect_receipt(producers[0].publish(last_order).await).await;
@@ -135,9 +129,7 @@ async fn racing_nodes_yield_each_instruction_once_at_every_subscriber() {
             moving_subscriber = subscribe_at(index, moving_subscriber.cursor().clone());
         }
     }
-    for [first, second] in raced_ids {
-        assert_ne!(shown_ids.contains(&first), shown_ids.contains(&second), "{first}, {second}");
-    }
+    assert!(shown_ids.is_superset(&receipt_ids));
 
     let firm_client = connect_to_firm(&cluster).await;
     let mut failover_subscriber = firm_client.subscribe(SubscribeOptions::default()).unwrap();

@@ -97,3 +97,175 @@ fn o5_failover_waits_for_the_handover_that_drops_the_unsent_batch() {
     cluster.run_for(20 * SECOND);
     assert!(cluster.nodes.iter().all(|node| node.log.list_shown_fingerprints().len() == 2));
 }
+
+#[test]
+fn o1_each_node_owns_the_namespace_of_the_unnamed_producers_that_name_it() {
+    let fixture = Fixture::with_firms(7, 3);
+    let node = Node::new(&fixture, 6);
+    for (sender, producer, expected) in
+        [(1, "~1:5-a", true), (0, "~1:5-a", false), (1, "~5-a", false), (0, "~5-a", true)]
+    {
+        let batch = fixture.draft_first(sender).add_message(create_message(producer, 1, "a"));
+        assert_eq!(is_acked(&node, &batch.sign()), expected, "{producer} at node {sender}");
+    }
+    let (producer, after) = ("~3:5-a".parse().unwrap(), Cursor::default());
+    let builder = SubmissionBuilder::new(&fixture.committee, NodeId(0), producer, 1, after, SECOND);
+    assert!(builder.is_err(), "node 3 is in another firm");
+}
+
+#[test]
+fn o1_creator_keeps_a_producer_when_the_namespace_moves() {
+    let fixture = Fixture::with_firms(7, 3);
+    let mut node = Node::new(&fixture, 6);
+    let transfer = fixture.draft_first(0).sign_transfer(Token::FirmNamespace, 1);
+    let first =
+        fixture.draft_first(1).set_dependency(0, 1).add_message(create_message("p", 1, "a"));
+    let first = first.sign();
+    let back = fixture.draft_child(&first).sign_transfer(Token::FirmNamespace, 0);
+    node.receive_certified_batches(std::slice::from_ref(&transfer));
+    node.receive_certified_batches(&[first, back.clone()]);
+    for (parent, producer, number, expected) in
+        [(&back, "p", 2, true), (&back, "q", 1, false), (&transfer, "p", 2, false)]
+    {
+        let draft = fixture.draft_child(parent).set_dependency(1 - parent.header.sender.0, 1);
+        let batch = draft.add_message(create_message(producer, number, "a")).sign();
+        assert_eq!(is_acked(&node, &batch), expected, "{producer}, {number}");
+    }
+}
+
+#[test]
+fn o2_transfer_to_another_firm_or_of_an_expired_producer_is_malformed() {
+    let fixture = Fixture::with_firms(7, 3);
+    for (token, recipient, rule) in [
+        (Token::FirmNamespace, 3, "the recipient of a token is not a sibling"),
+        (Token::FirmNamespace, 0, "the recipient of a token is not a sibling"),
+        (create_token("~5-a"), 1, "a producer has expired"),
+        (Token::LegacyProducers, 1, "only a handover moves that token"),
+    ] {
+        let draft = fixture.draft_first(0).edit_header(|it| it.producer_expiry_unix_ms = 6);
+        let result = draft.sign_transfer(token, recipient).decode_frame(&fixture);
+        assert_eq!(result.unwrap_err(), PeerFault::Body(rule));
+    }
+}
+
+/// Node 0 acks and sends messages, and none of its transfers leaves it.
+#[test]
+fn o5_owner_that_withholds_a_transfer_is_taken_over() {
+    let mut cluster = Cluster::new(&Fixture::with_firms(4, 2));
+    cluster.run_for(2 * SECOND);
+    for session in 1..=60 {
+        if session % 10 == 1 {
+            cluster.nodes[1].submit_numbers(session, 1..=1, "b");
+        }
+        cluster.nodes[2].submit_numbers(1, session..=session, "c");
+        cluster.run_with_network(100 * MILLISECOND, |source, _, message| {
+            let is_own = matches!(message, PeerMessage::Batch(it) if it.header().signer().0 == 0);
+            (source != 0 || !is_own).then_some(MILLISECOND)
+        });
+        assert!(session > 49 || cluster.list_sequences(1) == [0; 4], "after {session}00 ms");
+    }
+    assert_eq!(cluster.list_sequences(1)[1..], [1; 3]);
+}
+
+/// `moving_producer_repeats_takeovers`: requests and transfers travel through the other nodes.
+#[test]
+fn o5_producer_moves_between_siblings_without_a_link_and_without_a_series_of_takeovers() {
+    let mut cluster = Cluster::new(&Fixture::with_firms(4, 2));
+    cluster.run_for(2 * SECOND);
+    for (node, peer) in [(0, 1), (1, 0)] {
+        cluster.nodes[node].replica.handle_disconnected(NodeId(peer));
+    }
+    let run_without_link = |cluster: &mut Cluster| {
+        cluster.run_with_links(2 * SECOND, |source, destination| source + destination > 1);
+    };
+    for number in 1..=20 {
+        cluster.nodes[number as usize % 2].submit_numbers(number, number..=number, "a");
+        run_without_link(&mut cluster);
+    }
+    assert_eq!(cluster.nodes[2].log.list_shown_fingerprints().len(), 20);
+    let counts = cluster.nodes.iter().map(|it| it.replica.status_view().counters());
+    assert_eq!(counts.map(|it| it.get(Counter::TakeoverStarted)).sum::<u64>(), 0);
+}
+
+#[test]
+fn o9_node_refuses_a_producer_that_its_owner_has_expired() {
+    let fixture = Fixture::with_firms(4, 2);
+    let mut node = Node::new(&fixture, 1);
+    let first = fixture.draft_first(0).add_message(create_message("~5-a", 1, "a")).sign();
+    let expiry = fixture.draft_child(&first).edit_header(|it| it.producer_expiry_unix_ms = 6);
+    node.receive_certified_batches(&[first, expiry.sign()]);
+    node.submit_messages(1, &[create_message("~5-a", 2, "a")], Cursor::default());
+    let reason = RefusalReason::ProducerExpired { expiry_unix_ms: 6 };
+    let refusal = Refusal { first_number: 2, next_number: 2, reason };
+    assert_eq!(node.take_events(1), [SessionEvent::Refused(refusal)]);
+}
+
+/// Tokens move by transfers and by two handovers. Any position of the log may be a snapshot's.
+#[test]
+fn o9_snapshots_replay_and_merge_to_the_owners_of_their_position() {
+    let fixture = Fixture::with_firms(7, 3);
+    let (committee, mut cluster) = (&fixture.committee, Cluster::new(&fixture));
+    cluster.run_for(2 * SECOND);
+    for number in 1..=6 {
+        for (offset, producer) in ["p", "q"].into_iter().enumerate() {
+            let node = &mut cluster.nodes[(number as usize + offset) % 3];
+            let session = 2 * number + offset as u64;
+            node.submit_messages(
+                session,
+                &[create_message(producer, number, "a")],
+                Cursor::default(),
+            );
+        }
+        let absent = if number % 3 == 0 { 2 } else { 6 };
+        run_without(&mut cluster, absent, 3 * SECOND);
+        cluster.run_for(8 * SECOND);
+    }
+    let list_snapshots = |node: &Node| {
+        let mut state = DurableState::new(committee.clone(), node.id);
+        let mut snapshots = Vec::from_iter(node.log.records.iter().map(|record| {
+            state.apply(record);
+            state.to_snapshot()
+        }));
+        snapshots.dedup();
+        snapshots
+    };
+    let (log, empty) = (&cluster.nodes[5].log, Snapshot::new(committee));
+    assert!(log.list_deliveries().any(|it| log.get_batch(it.batch).header().is_handover()));
+    let replay_to =
+        |start: &Snapshot, end: &Position| start.advance_to(end, committee, log).unwrap();
+    let snapshots = [2, 5].map(|index| list_snapshots(&cluster.nodes[index])).concat();
+    let positions = Vec::from_iter(snapshots.iter().map(|it| it.headers.get_position()));
+    for (first, position) in snapshots.iter().zip(&positions) {
+        assert_eq!(replay_to(&empty, position), *first);
+        for (second, other) in snapshots.iter().zip(&positions) {
+            assert_eq!(first.clone().merge(second, committee), replay_to(first, other));
+        }
+        // A liar's release need not be causally closed.
+        let mut unclosed = position.clone();
+        unclosed[NodeId(0)] = Height(0);
+        assert_eq!(replay_to(&replay_to(&empty, &unclosed), position), *first);
+    }
+}
+
+/// The node has delivered a later transfer of one token than the snapshot has, and lacks that of another.
+#[test]
+fn o9_skip_keeps_the_later_owner_of_each_token() {
+    let fixture = Fixture::with_firms(7, 3);
+    let [zero, one] = [0, 1].map(|sender| fixture.create_unnamed_chain(sender, 1, "a").remove(0));
+    let transfers = [(&zero, "~0:1-p"), (&one, "~1:1-p")]
+        .map(|(parent, name)| fixture.draft_child(parent).sign_transfer(create_token(name), 2));
+    let [mut node, mut peer] = [5, 6].map(|id| Node::new(&fixture, id));
+    node.receive_certified_batches(&[zero.clone(), transfers[0].clone()]);
+    peer.receive_certified_batches(&[zero]);
+    peer.receive_certified_batches(&[one, transfers[1].clone()]);
+    let (snapshot, position) =
+        (peer.replica.durable_state().to_snapshot(), node.replica.durable_state().get_position());
+    let skips = snapshot.plan_skips(&position, &position, &fixture.committee, &peer.log).unwrap();
+    let records = snapshot.create_skip_records(&skips, &position).unwrap();
+    node.replica.handle_answer(node.now, Answer::InstallSnapshot(records));
+    node.advance_replica();
+    peer.receive_certified_batches(&transfers[..1]);
+    for node in node.list_restart_variants() {
+        assert_eq!(node.replica.durable_state().owners(), peer.replica.durable_state().owners());
+    }
+}

@@ -191,6 +191,8 @@ impl Publisher {
         if is_short_lived {
             let name =
                 ProducerName::new_unnamed(UNIX_EPOCH.elapsed()?.as_millis() as u64, rand::random());
+            let home_node = self.options.preferred_node.unwrap_or(self.client.node_ids()[0]);
+            let name = name.with_home_node(home_node);
             state.recorder.set_producer_name(name.as_str());
             state.counters = state.get_counters();
             state.counters.short_lived_producer_count += 1;
