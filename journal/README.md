@@ -46,7 +46,7 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [ownership](ownership.md) | One owner chain per producer instead of reservations: the rules, their model and the rejected designs |
 | [takeovers](takeovers.md) | Writer incarnations, handovers by siblings, and what starts one |
 | [checks-of-takeovers](checks-of-takeovers.md) | An independent check on real processes, failover times, and verdicts on changed tests |
-| [tokens](tokens.md) | An unmerged patch for O1 to O3, what it lacks, and the plan for the upgrade's cut |
+| [tokens](tokens.md) | One owner per producer: the table, its snapshots, and what the simulator found |
 | [released-frontiers](released-frontiers.md) | `released` moves between sampled prefixes of the delivery order |
 | [client-backpressure](client-backpressure.md) | Node-wide quotas with dynamic shares, on h2 directly |
 | [history-checker](history-checker.md) | Check at the subscriber, merge summaries |

@@ -1,4 +1,4 @@
-# fingerprints_block_small_node (open)
+# fingerprints_block_small_node (fixed by tokens)
 
 Found by a model tester of the core.
 
@@ -12,3 +12,5 @@ Found by a model tester of the core.
   A second reading found no small version of it: a failed search stores the whole fetched range, and a node that has dropped outlines can attest
   none, so one node's stall could become that of every node that needs `f+1` attestations.
 - **Test.** `tests/known_bugs/scripts/fingerprints_block_small_node.py` is expected to fail. In it, the node catches up once its budget is raised.
+
+**Closed** by [tokens](tokens.md), which deleted its script or test. No fingerprint outlives its message.

@@ -1,4 +1,4 @@
-# Bug: moving_producer_repeats_takeovers (open)
+# Bug: moving_producer_repeats_takeovers (fixed by tokens)
 
 Found by a model tester in the [checks of takeovers](checks-of-takeovers.md).
 
@@ -12,3 +12,5 @@ b7366cd. With the earlier limit of 16 s, two runs had 2 and 5 takeovers.
 **Fix.** None was adopted. [Takeovers](takeovers.md) describes an attempt. Repair the link, or keep the producer on one node.
 
 **Test.** `tests/known_bugs/scripts/moving_producer_repeats_takeovers.py` is expected to fail. It counted 12 takeovers in 30 s, and passes with `--control`.
+
+**Closed** by [tokens](tokens.md), which deleted its script or test. Requests and transfers travel in the chains, and a relayed ack ends a silence.

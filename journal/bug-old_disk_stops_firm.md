@@ -80,3 +80,5 @@ thus possible, and has not been attempted in code.
 ## With takeovers
 
 A sibling now signs the closing batch, without a restart ([takeovers](takeovers.md)). A split without `q-1` reports on one branch remains.
+
+**Since [tokens](tokens.md),** a fork without a majority blocks the producers of that chain at once, and new names if it owns the namespace.

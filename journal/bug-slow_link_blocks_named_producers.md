@@ -1,4 +1,4 @@
-# `slow_link_blocks_named_producers`: a round trip above 2 s allows no reservation
+# `slow_link_blocks_named_producers`: a round trip above 2 s allows no reservation (fixed by tokens)
 
 Found by a model tester of the clients. The tester's case is fixed. The rest is open.
 
@@ -25,3 +25,5 @@ Found by a model tester of the clients. The tester's case is fixed. The rest is 
 | [Suspend the unnamed producers](bug-bulk_traffic_starves_named_producer.md) | Tried. The tester's load stalled, and the named producer still timed out. The suspension now excludes this case. |
 | Longer reservations | Not built. A restart, a failover and each turn of a liar would take as much longer, and this queue outgrows any limit. |
 | Send the requests of checks ahead of batches too | Not built, because it is unsafe, as above. |
+
+**Closed** by [tokens](tokens.md), which deleted its script or test. An owner needs no reservation.

@@ -1,4 +1,4 @@
-# Bug: slow_sibling_delays_named_producer (open)
+# Bug: slow_sibling_delays_named_producer (fixed by tokens)
 
 Found by a model tester of the fix of [burst_two_contents](bug-burst_two_contents.md), which causes it.
 
@@ -12,3 +12,5 @@ yield, and the limit of 10 s starts again with each number.
 The extension stays, because two receipts for one number are worse than this delay.
 
 **Test.** `tests/known_bugs/scripts/slow_sibling_delays_named_producer.py` is expected to fail.
+
+**Closed** by [tokens](tokens.md), which deleted its script or test. There are no yields to extend.

@@ -1,4 +1,4 @@
-# `unsent_batch_two_contents`: a returning node adds a second content
+# `unsent_batch_two_contents`: a returning node adds a second content (fixed by tokens)
 
 Found by a model tester of the known limits. It is open.
 
@@ -59,3 +59,5 @@ The fix of [burst_two_contents](bug-burst_two_contents.md) lets the sibling wait
 a fault, for a backlog of up to 10 s. A node that has crashed or is cut off sends no bytes, so those variants remain.
 
 An application that stores each instruction before publishing it, and retries with that content, is not affected.
+
+**Closed** by [tokens](tokens.md), which deleted its script or test. `o5_failover_waits_for_the_handover_that_drops_the_unsent_batch` tests it.

@@ -1,4 +1,4 @@
-# unsent_order_splits_siblings (open)
+# unsent_order_splits_siblings (fixed by tokens)
 
 Found by a model tester of the fix of [`returning_node_waits_for_waiting_consumer`](bug-returning_node_waits_for_waiting_consumer.md), which caused it.
 
@@ -7,3 +7,5 @@ Found by a model tester of the fix of [`returning_node_waits_for_waiting_consume
 - **Fix.** None was attempted, for lack of time. The one to try is to end the order once a full node's holder is a peer. The order was not reverted, because the
   hang that it prevents does not end by itself.
 - **Test.** `tests/known_bugs/scripts/unsent_order_splits_siblings.py` is expected to fail.
+
+**Closed** by [tokens](tokens.md), which deleted its script or test. G7 is deleted.

@@ -1,39 +1,39 @@
-# Tokens and the upgrade's cut
+# Tokens
 
-[Takeovers](takeovers.md) are the first half of [ownership](ownership.md). `experiments/tokens.patch` starts the second half, O1 to O3. It
-is not merged, and its header says what was checked. It adds about 750 lines and deletes 2,400, of which 970 are tests of D6.
+[Takeovers](takeovers.md) are the first half of [ownership](ownership.md). This is the second: O1 to O3, O8 and O9. It replaced reservations,
+leases, the limits on fingerprints and G7, which had caused 38 bugs and still allowed two contents under one number.
 
-## What the patch showed
+## What the first patch showed
 
-- **A handover must not cost time per token.** A liar can sign two a second. Tokens with one owner and one source form a group, so a handover
-  reassigns groups, and a merge moves the smaller one.
-- **A token remembers the batch that assigned it** only until a delivered batch of its owner depends on that. Then its group merges.
+It had O1 to O3 without snapshots, one namespace per firm, and 15 failing protocol tests. Of seeds 0 to 999, 988 had passed when it was stopped.
+
+- **A handover must not cost time per token.** A liar can sign two a second. Tokens with one owner and one source formed a group, so a handover
+  reassigned groups, and a merge moved the smaller one.
+- **A token remembers the batch that assigned it.** The patch forgot that once a delivered batch of its owner depended on it.
 - **The header marks a control batch,** because `is_opening` would otherwise match a batch of transfers.
 - **The owner acts on a request before it is certified.** That saves delays, and a transfer is safe whoever asks for it.
 - **Only the trigger's inputs change** in the takeover code: awaited owners replace awaited checks.
 
-## Plan
+## Decisions
 
-1. **Snapshots (O9).** The owner table is per firm, while snapshots and skips are per chain. A snapshot needs one part per firm, at a position that
-   is causally closed within that firm. Replay from it needs the content of control batches in `History`. Then let the simulator draw retention again.
-2. **Repair the 15 failing tests,** and run the other crates' tests. Diagnose the simulator's slow seeds, whose liars keep announcing.
-3. **O8.** A next number or a gap needs a fresh probe (C1). Then delete `NumberCheck`, `SlowFrame` and the rest of D6 and D7.
-4. **A namespace per node** for unnamed producers. With the patch's single one, they move a token too.
-5. **O9's expiry and quotas.** A recipient adopts the expiry time. Then D4's fingerprints and most of D3 go.
-6. **The cut,** below.
-7. **The trigger.** No lease expires any more, so each failover waits for the backoff, up to 4 s. Decide whether a disconnected owner has none.
-   A graceful shutdown should transfer its tokens first.
-8. **Tests.** A liar that hoards tokens or uses one that it has transferred, the trailing flag in the fuzzer's drafts, and a mutant per clause.
+| Question | Choice | Rejected |
+|---|---|---|
+| How is the table stored? | A paged map from token to set, and union-find over the sets. A checkpoint's clone shares the pages. | The patch's groups with member sets, which hold each token twice and are copied whole. One scan per handover, which a liar with a million names could repeat twice a second. |
+| When does a token forget its source? | Never. Sets merge only at a handover. | At the owner's next batch. A snapshot would then need every header, and two tables could not be merged. |
+| How do two snapshots merge? | Per token. Its assignments are causally ordered, so the one whose source the other position lacks is later. | One part per firm. A node can be ahead of a snapshot on one chain of a firm, and behind on another. |
+| How does a base advance? | Runs give the creations, as before. Only batches without messages are loaded, and applied in causal order. | A field in each delivery record, which changes released indexes and archives. Transfers in the header, which would inflate certificates. |
+| What if a liar's release is not causally closed? | The base stops before the transfer that depends on something beyond it. | Closing the position upward. The floor would then exceed what that liar has signed, and no recovering node could prove it stable. |
+| Where is an unnamed producer's node? | In its name, `~NODE:TIME-RANDOM`, which no release accepts, and in six bytes of its key | Hashing names to nodes, with clients that search for a fitting name. They would need the firm's size, which epochs change. |
+| Who owns the producers of earlier releases? | One token without entries, which a handover moves | The namespace's owner. Each new name at a sibling would move them all. |
+| When is an unnamed producer forgotten? | As before, once all chains of the firm have expired it. A node refuses one that its owner has expired. | The design's O9, by its owner and its namespace's owner. Expiry would no longer remove a prefix of a sorted map. The price: a blocked fork keeps its firm's expired producers until a seal. |
+| When does a retry wait for a probe (O8)? | Before its comparison, for a named producer of a firm with siblings. It requests the token meanwhile. | Only after a conflict, which needs a second exchange with each driver. That would save a retry one round trip. |
 
-## The cut
+## Wrong guesses
 
-This part is a plan only. Neither code nor the model has checked it.
+- **Comparing the owners of running replicas** at equal positions failed in seed 353. A replica counts its own unsynced ack in a quorum, and may
+  lose that delivery with the power. The check now uses durable states.
+- **Exempting every firm with evidence** from the simulator's progress check hid little, but was not enough: in seed 179, a liar that owned the
+  namespace kept announcing recoveries, and so superseded each handover. A producer is now exempt only while its next token is with a forked chain, or
+  with a liar that announces. Firms whose liar takes over honest chains remain exempt, as the design says.
+- **Storage tests that gave each node a new name** serialized on the namespace, and so no longer produced their concurrent batches.
 
-1. The operators stop the publishers. Each node waits until it has delivered one position, with no batch pending.
-2. Each node signs a statement of that position and of the first owners' digest. `q` equal statements are the cut's certificate. Unlike the design's
-   procedure, that does not wait for a dead or lying node. A signer acks nothing above the cut in the old format, so nothing is certified there later.
-   A certificate that a liar has hidden needs the reports and the coverage of S4, so the signers must first deliver what their peers have acked.
-3. Each node stores a snapshot at the cut. A node that was absent, or recovers later, skips at least to it.
-4. Each chain's first new batch is an opening. So S5 and B4 separate the formats, without a second mechanism.
-5. Headers below the cut count as signed by their sender, also with bit 63 in their incarnation.
-6. The incarnation gains an epoch above its round, so that a liar's announcement of the last round is not final.
