@@ -213,6 +213,15 @@ impl Schedule {
         })
     }
 
+    /// The operators' way out of such a block: a recovery acks both contents.
+    fn recover_each_node(&mut self) {
+        for index in self.honest_nodes.clone() {
+            let node = &mut self.cluster.nodes[index];
+            node.restore_disk(node.log.records.len(), true);
+            (0..25).for_each(|_| self.run_step(None, 0.0));
+        }
+    }
+
     /// Returns whether each honest node of the firm can continue the producer.
     fn try_publishing(&mut self) -> bool {
         self.list_honest_siblings().into_iter().all(|node| {
@@ -240,6 +249,10 @@ fn u3_random_upgrades_add_no_second_content_and_lose_no_certified_batch() {
         schedule.assert_safety();
         let can_publish = schedule.try_publishing();
         assert!(can_publish || schedule.has_conflict(), "the firm is blocked");
+        if !can_publish && schedule.liars.is_empty() {
+            schedule.recover_each_node();
+            assert!(schedule.try_publishing(), "the firm is blocked after the recoveries");
+        }
         conflict_count += u64::from(schedule.has_conflict());
         blocked_count += u64::from(!can_publish);
     }

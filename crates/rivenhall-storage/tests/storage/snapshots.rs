@@ -129,7 +129,7 @@ fn g5_snapshot_is_at_the_earliest_position_that_peers_hold() {
 fn g5_crash_during_the_installation_leaves_every_chain_skipped() {
     let mut cluster =
         Cluster::with_options(|node| if node == BROKER { SMALL_OPTIONS } else { OPTIONS });
-    cluster.publish_rounds(1);
+    cluster.publish_rounds(20);
     publish_batches(&mut cluster, 1..=40);
     cluster.restart_node(BROKER, format_node(BROKER), Settings::default());
     cluster.run_until_delivered();
