@@ -15,13 +15,11 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::NodeStatus;
+use crate::multiplexer::LazyMultiplexer;
 
 /// So many producers each get a connection, so that a few busy ones can use all of a node's gRPC
-/// threads. Further producers share those.
-const MIN_PRODUCER_CONNECTIONS: usize = 4;
-
-/// Of a node's 1,024 streams per connection, because a cancelled stream counts until it is reset.
-const MAX_PRODUCERS_PER_CONNECTION: usize = 768;
+/// threads. Further producers share those, with one PublishSessions call on each.
+const MAX_PRODUCER_CONNECTIONS: usize = 4;
 
 /// The connection for unary calls is closed after one to two such periods without a use.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -55,6 +53,15 @@ struct NodeConnections {
 pub(crate) struct Connection {
     pub(crate) client: GrpcClient,
     pub(crate) input: InputMonitor,
+    pub(crate) multiplexer: LazyMultiplexer,
+    /// Whether it had several users when the selector passed it to a call.
+    pub(crate) is_shared: bool,
+}
+
+impl From<Connection> for GrpcClient {
+    fn from(connection: Connection) -> Self {
+        connection.client
+    }
 }
 
 pub(crate) type ConnectAttempt = Shared<BoxFuture<'static, Result<Connection, ConnectError>>>;
@@ -66,8 +73,29 @@ pub(crate) struct LazyConnection {
     endpoint_index: usize,
     has_connected: Arc<AtomicBool>,
     attempt: Mutex<Option<ConnectAttempt>>,
-    /// With the time of its arrival.
-    last_status: tokio::sync::Mutex<Option<(Instant, Option<Arc<NodeStatus>>)>>,
+    pub(crate) status: SharedProbe<Option<Arc<NodeStatus>>>,
+    /// Whether the node is silent only because it is busy.
+    pub(crate) is_busy: SharedProbe<bool>,
+}
+
+/// Lets any number of waiting producers probe a node as often as one. It holds the last result, with
+/// the time of its arrival.
+#[derive(Default)]
+pub(crate) struct SharedProbe<T>(tokio::sync::Mutex<Option<(Instant, T)>>);
+
+impl<T: Clone> SharedProbe<T> {
+    /// Awaits `probe`, unless another user has received its result within `max_age`.
+    pub(crate) async fn get_result(&self, max_age: Duration, probe: impl Future<Output = T>) -> T {
+        let start_time = Instant::now();
+        let mut last_result = self.0.lock().await;
+        match &*last_result {
+            Some((time, result)) if start_time - *time < max_age => result.clone(),
+            _ => {
+                let result = probe.await;
+                last_result.insert((Instant::now(), result)).1.clone()
+            }
+        }
+    }
 }
 
 impl ConnectionPool {
@@ -89,11 +117,8 @@ impl ConnectionPool {
         let node = &mut *self.nodes[endpoint_index].lock();
         if role == Role::Producer {
             node.producers.retain(|it| it.strong_count() > 0);
-            let least_used =
-                node.producers.iter().min_by_key(|it| it.strong_count()).filter(|it| {
-                    node.producers.len() >= MIN_PRODUCER_CONNECTIONS
-                        && it.strong_count() < MAX_PRODUCERS_PER_CONNECTION
-                });
+            let least_used = (node.producers.iter().min_by_key(|it| it.strong_count()))
+                .filter(|_| node.producers.len() >= MAX_PRODUCER_CONNECTIONS);
             if let Some(connection) = least_used.and_then(Weak::upgrade) {
                 return connection;
             }
@@ -106,7 +131,8 @@ impl ConnectionPool {
                 endpoint_index,
                 has_connected: self.has_connected.clone(),
                 attempt: Mutex::default(),
-                last_status: Default::default(),
+                status: SharedProbe::default(),
+                is_busy: SharedProbe::default(),
             })
         });
         match role {
@@ -158,7 +184,7 @@ impl LazyConnection {
             let (client, input) =
                 connector.connect_with_monitor(&connector.endpoints()[index]).await?;
             has_connected.store(true, Relaxed);
-            Ok(Connection { client, input })
+            Ok(Connection { client, input, multiplexer: Default::default(), is_shared: false })
         }));
         let create_error = |cause: String| ConnectError::Unreachable { endpoint, cause };
         task.map(|result| result.map_err(|error| create_error(error.to_string()))?).boxed().shared()
@@ -176,24 +202,6 @@ impl LazyConnection {
     /// Closes the connection once its open calls have ended.
     pub(crate) fn close(&self) {
         *self.attempt.lock() = None;
-    }
-
-    /// Awaits `request`, unless another user has received its result within `max_age`. Any number of
-    /// waiting producers thereby probes a node as often as one.
-    pub(crate) async fn share_status(
-        &self,
-        max_age: Duration,
-        request: impl Future<Output = Option<NodeStatus>>,
-    ) -> Option<Arc<NodeStatus>> {
-        let start_time = Instant::now();
-        let mut last_status = self.last_status.lock().await;
-        match &*last_status {
-            Some((time, status)) if start_time - *time < max_age => status.clone(),
-            _ => {
-                let status = request.await.map(Arc::new);
-                last_status.insert((Instant::now(), status)).1.clone()
-            }
-        }
     }
 }
 
@@ -221,11 +229,11 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn producers_share_connections_evenly_and_within_the_stream_limit() {
+    async fn producers_share_connections_evenly() {
         let pool = ConnectionPool::new(Cluster::generate().load_connector(0).into());
         let mut connections = Vec::new();
         for (producer_count, expected_counts) in
-            [(4, vec![1; 4]), (10, vec![3, 3, 2, 2]), (3080, vec![768, 768, 768, 768, 8])]
+            [(4, vec![1; 4]), (10, vec![3, 3, 2, 2]), (3080, vec![770; 4])]
         {
             connections.resize_with(producer_count, || pool.assign_connection(0, Role::Producer));
             let counts =

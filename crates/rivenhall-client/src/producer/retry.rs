@@ -4,18 +4,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rivenhall_api::ReportScope;
 use rivenhall_api::proto::{self, RefusalReason};
 use rivenhall_protocol::{Cursor, NodeId};
 use tokio::time::Instant;
 
-use super::attempt::{Attempt, AttemptEnd, PublishStream};
+use super::attempt::{Attempt, AttemptEnd};
 use super::pacer::RequestPacer;
+use super::stream::PublishStream;
 use super::{ProducerOptions, Shared};
 use crate::selector::{NodeSelector, compute_deadline};
 use crate::{Error, FailureReason};
 
-/// A stall extends the failover timeout for this long, even if receipts follow. So producers that
+/// A stall under load extends the failover timeout for this long, even if receipts follow. So producers that
 /// overload each node in turn move ever more slowly.
 const STALL_COST: Duration = Duration::from_secs(30);
 const MAX_RECENT_STALLS: u32 = 2;
@@ -101,11 +101,8 @@ impl RetryLoop {
         let mut last_reason = None;
         loop {
             let deadline = progress.compute_deadline(options);
-            let is_shared = selector.get_connection().is_shared();
-            let report_scope =
-                if is_shared { ReportScope::Connection } else { ReportScope::Stream };
-            let open = |connection| PublishStream::open(connection, report_scope);
-            let stream = match selector.call_until(deadline, open).await {
+            // The large futures are boxed, so that a producer without a stream is small.
+            let stream = match Box::pin(selector.call_until(deadline, PublishStream::open)).await {
                 Ok(stream) => stream,
                 Err(error) if error.is_temporary() => {
                     return Err(progress.into_timeout(options, error.into()));
@@ -136,7 +133,7 @@ impl RetryLoop {
                 node_count,
                 progress: &mut progress,
             };
-            let (failure, policy) = match attempt.run(stream).await {
+            let (failure, policy) = match Box::pin(attempt.run(stream)).await {
                 AttemptEnd::Idle => return Ok(()),
                 AttemptEnd::Refused(refusal) => {
                     let failure = AttemptFailure::from_refusal(node, &refusal);
@@ -144,15 +141,17 @@ impl RetryLoop {
                     (failure, shared.select_policy(&refusal))
                 }
                 end @ (AttemptEnd::Stalled(duration) | AttemptEnd::Queued(duration)) => {
-                    // Only the first failover from a failed node sends the whole window at once.
+                    // A node that has failed after prompt receipts is no sign of overload, so the
+                    // whole window is sent at once, and the next failover is as fast.
                     if matches!(end, AttemptEnd::Queued(_))
-                        || count_recent_stalls(*stall_debt_time) > 0
+                        || progress.stall_count > 0
+                        || !pacer.get_lateness().is_zero()
                     {
                         shared.window.lock().limit_resend();
+                        let now = Instant::now();
+                        *stall_debt_time = (now.max(*stall_debt_time) + STALL_COST)
+                            .min(now + MAX_RECENT_STALLS * STALL_COST);
                     }
-                    let now = Instant::now();
-                    *stall_debt_time = (now.max(*stall_debt_time) + STALL_COST)
-                        .min(now + MAX_RECENT_STALLS * STALL_COST);
                     progress.stall_count += 1;
                     let error = Error::new_unresponsive(endpoint, duration);
                     // On a slow link, abandoned receipts would delay those of the next attempt.
