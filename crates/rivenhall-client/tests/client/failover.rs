@@ -1,9 +1,8 @@
 //! Exactly-once delivery with real nodes, while nodes stop and while two nodes race (P6).
 
 use std::collections::HashSet;
-use std::time::UNIX_EPOCH;
 
-use rivenhall_client::{Cursor, NodeId, ProducerName, SubscribeOptions, Subscriber};
+use rivenhall_client::{Cursor, NodeId, SubscribeOptions, Subscriber};
 use tokio::sync::watch;
 
 use crate::*;

@@ -3,6 +3,7 @@
 
 mod chain;
 mod confirmation;
+mod governance;
 pub(crate) mod legacy;
 pub(crate) mod logged_ack;
 mod owner_table;
@@ -23,6 +24,8 @@ use std::sync::Arc;
 pub(crate) use self::chain::compute_cost;
 pub(crate) use self::chain::{Chain, PendingBatch};
 pub use self::confirmation::{ConfirmedCursor, EarlyCursor};
+pub use self::governance::GovernanceRecord;
+use self::governance::{EpochState, GovernanceState};
 use self::legacy::copies::CopySearch;
 use self::owners::Owners;
 use self::ownership::PendingTransfers;
@@ -39,6 +42,7 @@ use crate::types::error::{PeerFault, ensure};
 use crate::types::header::{Evidence, Tip, get_producer_expiry};
 use crate::types::ids::{Height, LogIndex, NodeId};
 use crate::types::names::ProducerKey;
+
 use crate::types::snapshot::{Snapshot, SnapshotHeaders};
 use crate::wire::codec;
 
@@ -63,6 +67,8 @@ pub struct DurableState {
     unsettled: UnsettledChains,
     /// U4: by chain, the highest batch that may precede the upgrade. `None` before this release's first ack.
     max_legacy_heights: Option<Position>,
+    governance: GovernanceState,
+    epochs: EpochState,
     /// D3: not durable, because a pending batch repeats its search after a restart.
     new_searches: Vec<CopySearch>,
 }
@@ -87,6 +93,8 @@ impl DurableState {
             early: EarlyCursor::default(),
             unsettled: UnsettledChains::new(),
             max_legacy_heights: None,
+            governance: GovernanceState::default(),
+            epochs: EpochState { entered_epoch: committee.epoch(), ..EpochState::default() },
             new_searches: Vec::new(),
             committee,
         }
@@ -94,7 +102,7 @@ impl DurableState {
 
     pub fn encode(&self) -> Vec<u8> {
         let Self {
-            committee: _,
+            committee,
             new_searches: _,
             node,
             last_index,
@@ -110,6 +118,8 @@ impl DurableState {
             early,
             unsettled,
             max_legacy_heights,
+            governance,
+            epochs,
         } = self;
         codec::encode(&(
             CHECKPOINT_MARKER,
@@ -117,6 +127,7 @@ impl DurableState {
             (confirmed, &release.resumed_consumers, early, unsettled),
             (&recovery.witnessed_forks, max_legacy_heights, writers),
             (owners, pending_transfers),
+            (governance, epochs, committee.list_successions()),
         ))
     }
 
@@ -143,23 +154,44 @@ impl DurableState {
             early: EarlyCursor::default(),
             unsettled: UnsettledChains::new(),
             max_legacy_heights: None,
+            governance: GovernanceState::default(),
+            epochs: EpochState::default(),
             new_searches: Vec::new(),
         };
         let is_complete = state.chains.len() == state.committee.size();
         ensure(is_complete, postcard::Error::DeserializeBadEncoding)?;
         if unmarked.is_some() {
-            let (release, recovery) = (&mut state.release, &mut state.recovery);
+            let Self {
+                release,
+                recovery,
+                writers,
+                confirmed,
+                early,
+                unsettled,
+                governance,
+                epochs,
+                max_legacy_heights,
+                owners,
+                pending_transfers,
+                ..
+            } = &mut state;
+            let successions: Vec<_>;
             (
-                (state.confirmed, release.resumed_consumers, state.early, state.unsettled),
-                (recovery.witnessed_forks, state.max_legacy_heights, state.writers),
-                (state.owners, state.pending_transfers),
+                (*confirmed, release.resumed_consumers, *early, *unsettled),
+                (recovery.witnessed_forks, *max_legacy_heights, *writers),
+                (*owners, *pending_transfers),
+                (*governance, *epochs, successions),
             ) = codec::decode(trailer)?;
+            for succession in successions.iter().skip(state.committee.epoch() as usize) {
+                state.committee = state.committee.apply_succession(succession);
+            }
         } else {
             state.decode_released_trailer(trailer)?;
         }
         Ok(state)
     }
 
+    /// The latest decided committee, which this node may not have entered yet.
     pub fn committee(&self) -> &Arc<Committee> {
         &self.committee
     }
@@ -226,6 +258,7 @@ impl DurableState {
             Record::ProducerExpiry(unix_ms) => self.producer_expiry_unix_ms = *unix_ms,
             Record::Hold(change) => self.release.apply_change(change),
             Record::DiskLoss => self.apply_disk_loss(),
+            Record::Governance(record) => self.apply_governance(record),
             Record::Recovery(record) => self.apply_recovery(record),
         }
     }
@@ -280,7 +313,7 @@ impl DurableState {
         let delivered = self.get_chain(sender).delivered_tip();
         let is_opening_due = delivered.incarnation < self.get_writer_incarnation(sender);
         let opening_count = if is_opening_due { Committee::MAX_OPENING_COUNT } else { 0 };
-        let window_batches = self.committee.limits().window_batches;
+        let window_batches = self.committee.max_limits().window_batches;
         delivered.height + self.committee.max_pending_batches().max(window_batches + opening_count)
     }
 

@@ -20,8 +20,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rivenhall_protocol::{
-    Committee, Encoded, FetchKind, Header, NodeId, PeerMessage, RangeResponse, RecoveryMessage,
-    SigningKey, SnapshotMessage,
+    Encoded, FetchKind, Header, NodeId, PeerMessage, RangeResponse, RecoveryMessage,
+    SharedCommittee, SigningKey, SnapshotMessage,
 };
 
 use self::acks::AckForger;
@@ -43,7 +43,7 @@ pub struct Liar {
 
 impl Liar {
     pub fn new(
-        committee: Arc<Committee>,
+        committee: SharedCommittee,
         node: NodeId,
         key: SigningKey,
         coalition: Coalition,
