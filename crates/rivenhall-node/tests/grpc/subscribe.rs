@@ -165,7 +165,7 @@ async fn cursor_ahead_of_the_node_waits_and_says_so() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn read_whose_end_may_cover_an_undelivered_copy_waits_and_says_so() {
+async fn read_whose_end_covers_a_stopped_node_continues_after_a_message_of_its_sibling() {
     let (mut cluster, client) = start_quorum().await;
     let mut after = Vec::new();
     for node in [2, 1] {
@@ -173,15 +173,14 @@ async fn read_whose_end_may_cover_an_undelivered_copy_waits_and_says_so() {
         publish_all(&cluster.connect_client(node).await, [request]).await.assert_certified(1..=1);
         after = vec![create_id(2, 1)];
     }
-    // Node 3 is stopped, so no empty batch (D4) proves that it has no copy of its sibling's message.
     let end = [create_id(3, 2), create_id(1, 1)];
     let mut subscription = SubscribeCall::open_until(&client, &end, "settlement.*").await;
-    while subscription.read_response().await.unwrap().waiting_for != Some(end[0]) {}
+    assert_eq!(list_numbers(&subscription.read_until(&end[1..]).await), [1]);
 
     cluster.start_nodes(3..4).await;
     let client = cluster.connect_client(3).await;
     publish_all(&client, [create_request("orders", 1..=3)]).await.assert_certified(1..=3);
-    assert_eq!(list_numbers(&subscription.read_until(&end).await), [1, 1, 2]);
+    assert_eq!(list_numbers(&subscription.read_until(&end[..1]).await), [1, 2]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -74,8 +74,13 @@ impl Liar {
             let mut parent = None;
             for producer_sequence in 1..=branch_length {
                 let (mut builder, requires) = (BatchBuilder::default(), Vec::new().into());
-                let message =
-                    Message { producer: "~3:1-p", producer_sequence, subject: "s", requires, payload };
+                let message = Message {
+                    producer: "~3:1-p",
+                    producer_sequence,
+                    subject: "s",
+                    requires,
+                    payload,
+                };
                 builder.push(COMMITTEE.firm_name(CHAIN), &message);
                 let batch =
                     builder.sign(create_fields(parent.as_ref()), &COMMITTEE, &create_key(CHAIN));

@@ -1,17 +1,15 @@
 //! `digest`, `subscribe --until`, `cursor check` and `producer show`.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
-use rivenhall_protocol::ProducerName;
-use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, NODE_COUNT, Workspace};
-use crate::process::{FAILED, get_column, send_signal, wait_until};
+use crate::process::{FAILED, get_column};
 use crate::script::{list_shell_blocks, run_script};
 use crate::slow_proxy::{CHUNK_DELAY, start_slow_proxies};
 
-async fn compute_digest(workspace: &Workspace, node: usize, flags: &str) -> Value {
+pub(crate) async fn compute_digest(workspace: &Workspace, node: usize, flags: &str) -> Value {
     let command = format!("digest --profile node-{node}/client.toml {flags}");
     workspace.run(&command).await.expect_json_lines().remove(0)
 }
@@ -46,67 +44,6 @@ async fn every_node_has_the_same_digest_and_messages_at_a_cursor() {
     let script = String::from_iter(list_shell_blocks(include_str!("../../../../docs/audit.md")));
     run_script(&cluster, &script).await;
     assert!(cluster.read_file("firm-1.fingerprints").lines().count() >= 4);
-}
-
-/// Publishes one message through both nodes of firm-0, and returns the IDs in their receipts.
-async fn race_retry(cluster: &Cluster, producer: &str) -> [String; 2] {
-    let flags = format!("--producer {producer} --lines --timeout 3m");
-    let mut publishers = ["node-0", "node-1"].map(|it| cluster.spawn_publisher(it, &flags));
-    for publisher in &mut publishers {
-        publisher.write_input("connect\n").await;
-        publisher.read_line().await;
-    }
-    // Each node finds the request in its socket when it resumes, before the other's batch.
-    let signal_firm =
-        |signal| cluster.node_pids[..2].iter().for_each(|&it| send_signal(it, signal));
-    signal_firm(Signal::STOP);
-    for publisher in &mut publishers {
-        publisher.write_input("raced\n").await;
-    }
-    cluster.wait_for_status(2, "node", 2).await;
-    signal_firm(Signal::CONT);
-    let [first, second] = &mut publishers;
-    let receipts = [first.read_json_line().await, second.read_json_line().await];
-    receipts.map(|receipt| receipt["id"].as_str().unwrap().to_owned())
-}
-
-#[tokio::test]
-async fn message_with_two_copies_counts_once_whichever_copy_the_cursor_covers() {
-    let cluster = Cluster::start().await;
-    let (mut round, mut ids) = (0, <[String; 2]>::default());
-    // The producer is unnamed, because D6 lets only one node at a time send a named one's numbers.
-    let unix_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-    let create_name = |round: u128| ProducerName::new_unnamed(unix_ms, round.to_le_bytes());
-    wait_until(async || {
-        round += 1;
-        ids = race_retry(&cluster, create_name(round).as_str()).await;
-        ids[0] != ids[1]
-    })
-    .await;
-    let is_raced =
-        |it: &&Value| it["producer"] == create_name(round).as_str() && it["payload"] == "raced";
-    let [none, first, second, both] = [&[][..], &[&*ids[0]], &[&*ids[1]], &[&*ids[0], &*ids[1]]]
-        .map(|ids| cluster.create_cursor_token(ids));
-    for (start, end, expected_count) in [
-        (&none, &first, 1),
-        (&none, &second, 1),
-        (&none, &both, 1),
-        (&first, &both, 0),
-        (&second, &both, 0),
-    ] {
-        let flags = format!("--since {start} --at {end}");
-        let expected_digest = compute_digest(&cluster, 0, &flags).await;
-        for node in 0..NODE_COUNT {
-            let command = format!(
-                "subscribe --profile node-{node}/client.toml --cursor {start} --until {end}"
-            );
-            let lines = cluster.run(&command).await.expect_json_lines();
-            assert_eq!(lines.iter().filter(is_raced).count(), expected_count, "{command}");
-            assert_eq!(expected_digest["message_count"], lines.len());
-            assert_eq!(compute_digest(&cluster, node, &flags).await, expected_digest);
-        }
-    }
-    println!("two copies in round {round}");
 }
 
 #[tokio::test]

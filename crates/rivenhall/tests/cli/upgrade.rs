@@ -6,6 +6,7 @@ use rivenhall_node::provision::PORTS_PER_NODE;
 use rustix::process::Signal;
 use serde_json::Value;
 
+use crate::audit::compute_digest;
 use crate::cluster::Workspace;
 use crate::process::{FAILED, Process, REFUSED, get_column};
 
@@ -285,6 +286,32 @@ async fn released_copies_stay_linked_and_both_contents_stay_visible(release: &st
     assert_publishing_continues(workspace, &nodes, get_next_numbers(&messages), &nodes).await;
 }
 
+async fn released_message_counts_once_whichever_copy_the_cursor_covers(release: &str) {
+    let workspace = &extract_cluster(release, "duplicates", 4);
+    let _nodes = start_nodes(workspace, &[0, 1, 2, 3]).await;
+    let [none, first, second, both] = [&[][..], &["0:7"], &["1:7"], &["0:7", "1:7"]]
+        .map(|ids| workspace.create_cursor_token(&[&["0:6", "1:6", "2:6", "3:6"], ids].concat()));
+    for (start, end, expected_payloads) in [
+        (&none, &first, &["pay 7"][..]),
+        (&none, &second, &["pay 7"]),
+        (&none, &both, &["pay 7"]),
+        (&first, &both, &[]),
+        (&second, &both, &[]),
+    ] {
+        let flags = format!("--since {start} --at {end}");
+        let expected_digest = compute_digest(workspace, 0, &flags).await;
+        assert_eq!(expected_digest["message_count"], expected_payloads.len());
+        for node in 0..4 {
+            let command = format!(
+                "subscribe --profile node-{node}/client.toml --cursor {start} --until {end}"
+            );
+            let lines = workspace.run(&command).await.expect_json_lines();
+            assert_eq!(get_column(&lines, "payload"), expected_payloads, "{command}");
+            assert_eq!(compute_digest(workspace, node, &flags).await, expected_digest);
+        }
+    }
+}
+
 async fn released_batches_in_progress_are_shown_once(release: &str) {
     let workspace = &extract_cluster(release, "interrupted", 4);
     let confirmed = read_expected(workspace, "messages.jsonl");
@@ -494,6 +521,7 @@ test_release!(
         released_patches_need_no_peer,
         released_abandonments_stay_in_effect,
         released_copies_stay_linked_and_both_contents_stay_visible,
+        released_message_counts_once_whichever_copy_the_cursor_covers,
         released_batches_in_progress_are_shown_once,
         released_closing_batch_stays_in_effect,
         released_recovery_finishes,
