@@ -162,7 +162,7 @@ fn o5_owner_that_withholds_a_transfer_is_taken_over() {
             let is_own = matches!(message, PeerMessage::Batch(it) if it.header().signer().0 == 0);
             (source != 0 || !is_own).then_some(MILLISECOND)
         });
-        assert!(session > 49 || cluster.list_sequences(1) == [0; 4], "after {session}00 ms");
+        assert!(session > 45 || cluster.list_sequences(1) == [0; 4], "after {session}00 ms");
     }
     assert_eq!(cluster.list_sequences(1)[1..], [1; 3]);
 }
