@@ -352,11 +352,14 @@ fn o5_timeouts_double_so_that_a_starved_sibling_causes_no_series_of_takeovers() 
     for number in (2..22).step_by(2) {
         cluster.nodes[1].submit_numbers(number, number..=number, "b");
         run_without(&mut cluster, 0, SECOND * 3 / 2);
-        // The client retries, as it does before or after a refusal for lack of the token.
-        cluster.nodes[1].replica.close_session(SessionId(number));
-        cluster.nodes[1].take_events(number);
-        cluster.nodes[1].submit_numbers(number, number..=number, "b");
-        cluster.run_for(6 * SECOND);
+        cluster.run_for(3 * SECOND);
+        // The stall drops requests, so the token may arrive after the refusal. The client then retries.
+        if cluster.list_sequences(1)[1] < number / 2 {
+            cluster.nodes[1].replica.close_session(SessionId(number));
+            cluster.nodes[1].take_events(number);
+            cluster.nodes[1].submit_numbers(number, number..=number, "b");
+        }
+        cluster.run_for(3 * SECOND);
         cluster.nodes[0].submit_numbers(number, number + 1..=number + 1, "a");
         cluster.run_for(STEP);
         for node in &mut cluster.nodes[..2] {
