@@ -45,14 +45,16 @@ def wait_until(condition: Callable[[], object]) -> None:
 
 
 class Cluster:
-    def __init__(self, binary_directory: Path, directory: Path, node_count: int) -> None:
+    def __init__(
+        self, binary_directory: Path, directory: Path, node_count: int, base_port: int = BASE_PORT
+    ) -> None:
         self.binary_directory, self.directory = binary_directory, directory
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.next_numbers: dict[str, int] = {}
         self.message_count = 0
         directory.mkdir()
         self.run_command(
-            f"dev --nodes {node_count} --nodes-per-firm 2 --dir . --base-port {BASE_PORT}"
+            f"dev --nodes {node_count} --nodes-per-firm 2 --dir . --base-port {base_port}"
             " --generate-only"
         )
         (directory / "expected").mkdir()
@@ -393,6 +395,12 @@ CLUSTERS = {
 }
 
 
+def build_stall_library(directory: str) -> None:
+    source_path = Path(__file__).resolve().parents[1] / "stall_sync.c"
+    compiler_arguments = ["-shared", "-fPIC", str(source_path), "-o", STALL_LIBRARY_NAME]
+    subprocess.run(["cc", *compiler_arguments], cwd=directory, check=True)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary_directory", type=Path, help="has rivenhall and rivenhall-testbed")
@@ -403,9 +411,7 @@ def main() -> None:
         tempfile.TemporaryDirectory() as root,
         tarfile.open(arguments.output_path, "x:xz", preset=9) as archive,
     ):
-        source_path = Path(__file__).resolve().parents[1] / "stall_sync.c"
-        compiler_arguments = ["-shared", "-fPIC", str(source_path), "-o", STALL_LIBRARY_NAME]
-        subprocess.run(["cc", *compiler_arguments], cwd=root, check=True)
+        build_stall_library(root)
         for name, (node_count, write_cluster) in CLUSTERS.items():
             directory = Path(root, name)
             # Every node ends by SIGKILL, so its next start also replays the log.
