@@ -74,7 +74,7 @@ class Publisher:
 
 def check_node(cluster: Cluster, node: int, publishers: list[Publisher]) -> None:
     cursor = cluster.get_status(node)["cursor"]
-    fingerprints = defaultdict(list)
+    fingerprints: dict[tuple[str, str], list[str]] = defaultdict(list)
     for line in cluster.run_client(node, f"subscribe --until {cursor}").splitlines():
         message = json.loads(line)
         shown = fingerprints[message["firm"], message["producer"]]
