@@ -122,6 +122,8 @@ fn list_requests() -> impl Iterator<Item = PeerMessage> {
     };
     let fetch = Fetch::new(FetchKind::Batches, LIAR, Height(5), Height(8));
     let id = RangeId { chain: LIAR, number: 0 };
+    let proposal = Proposal::new(&COMMITTEE, 1, None);
+    let approvals = vec![proposal.approve(Approver::Node(LIAR), get_key(LIAR))];
     [
         PeerMessage::Fetch(fetch),
         PeerMessage::Fetch(Fetch { kind: FetchKind::Certificate, ..fetch }),
@@ -136,6 +138,7 @@ fn list_requests() -> impl Iterator<Item = PeerMessage> {
         }])),
         PeerMessage::LagReport { lag_ms: 300 },
         PeerMessage::DiskCapacity(1 << 30),
+        PeerMessage::Governance(GovernanceMessage::Ballot(Ballot { proposal, approvals }).into()),
         PeerMessage::ReportRequest {
             chain: NodeId(1),
             height: Height(2),

@@ -19,9 +19,14 @@ mod wire;
 
 pub use crypto::signed::{Hashed, Signed};
 pub use crypto::{Digest, PublicKey, Signature, SigningKey};
+pub use membership::ballot::{Approval, Approver, Ballot, Proposal, VerifiedBallot};
+pub use membership::change::Change;
 pub use membership::committee::{Committee, CommitteeError, Member};
-pub use membership::history::CommitteeHistory;
+pub use membership::error::GovernanceError;
 pub use membership::limits::Limits;
+pub use membership::report::{GovernanceReport, HistoryFile, ProposalFile, ProposalProof};
+pub use membership::shared::SharedCommittee;
+pub use membership::succession::{Acceptance, Justification, Succession, Vote};
 pub use replica::{
     Blocker, BufferUsage, Freshness, MemberDiagnosis, ProducerProgress, Replica, Settings,
     Staleness, StatusView, format_nodes,
@@ -31,7 +36,7 @@ pub use state::legacy::redelivery::Redelivery;
 pub use state::logged_ack::{AckStream, LoggedAck, load_ack_proofs};
 pub use state::owners::Owners;
 pub use state::record::{Delivery, DuplicateRun, HoldChange, Quorum, Record};
-pub use state::{ConfirmedCursor, DurableState, EarlyCursor, RecoveryRecord};
+pub use state::{ConfirmedCursor, DurableState, EarlyCursor, GovernanceRecord, RecoveryRecord};
 pub use types::ack::{Ack, AckProof, AckStatement, ReleaseProof, VerifiedAck};
 pub use types::ack_tips::{AckTips, TipEntry, TipStatus};
 pub use types::batch::{Batch, BatchBuilder, VerifiedBatch};
@@ -72,6 +77,7 @@ pub use types::range::{
     RebuildOutcome, Shard, VerifiedProof, VerifiedRange, compute_correction_quorum,
 };
 pub use types::snapshot::{Skip, Snapshot, SnapshotHeaders};
+pub use types::status_proof::StatusProof;
 pub use types::subject::{SubjectPattern, validate_subject};
 pub use types::submission::{Submission, SubmissionBuilder};
 pub use types::summary::ProducerRun;
@@ -82,6 +88,7 @@ pub use wire::codec::{Encoded, deserialize_trailer};
 pub use wire::compact_ack::{AckDecoder, AckEncoder};
 pub use wire::datagram::{Packet, split_block_frame};
 pub use wire::feed::{FeedSelection, Lane, LaneSet, RelayRequest};
+pub use wire::governance_message::GovernanceMessage;
 pub use wire::parity::{BlockDecoder, BlockLayout};
 pub use wire::probe::{CheckRound, Probe};
 pub use wire::recovery_message::{AncestorQuery, RecoveryMessage, Statements};

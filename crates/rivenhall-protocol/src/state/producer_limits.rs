@@ -13,7 +13,7 @@ impl DurableState {
     /// Deliveries only lower the count, so what passes at one node passes at all in the end.
     pub(super) fn check_limits(&mut self, sender: NodeId, height: Height) -> bool {
         let (chain, batch) = (self.get_chain(sender), self.get_pending(sender, height));
-        let max_count = self.committee.max_chain_producers();
+        let max_count = self.get_committee(batch.header.epoch).max_chain_producers();
         if chain.estimate_producer_count() < max_count {
             return true;
         }

@@ -54,7 +54,7 @@ impl DurableState {
     /// the sender's backlog ends at most `window_batches` above the stored height.
     pub(in crate::state) fn limit_legacy_heights(&mut self) {
         if self.committee.has_legacy_history() && self.max_legacy_heights.is_none() {
-            let window_batches = self.committee.limits().window_batches;
+            let window_batches = self.committee.genesis().limits().window_batches;
             let heights = self.chains.iter().map(|chain| chain.stored_height() + window_batches);
             self.max_legacy_heights = Some(heights.collect());
         }
