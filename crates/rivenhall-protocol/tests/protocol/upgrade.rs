@@ -266,6 +266,20 @@ fn u3_two_acked_contents_block_no_recovery() {
 }
 
 #[test]
+fn u3_two_acked_contents_block_no_entry_into_an_epoch() {
+    let fixture = Fixture::with_firms(4, 2).into_legacy();
+    let chains = [(2, "a"), (3, "b")].map(|(sender, it)| fixture.create_chain(sender, 1, it));
+    let mut node = create_upgraded_node(&fixture);
+    node.receive_batches(chains.iter().flatten());
+    node.receive_frame(1, &fixture.decide_change(change_window(64)).0);
+    for signer in [1, 2] {
+        let ack = fixture.sign_ack(signer, 1, &[&chains[0][0], &chains[1][0]], &[]);
+        node.receive_frame(signer, &fixture.make_final(ack));
+    }
+    assert_eq!(node.replica.durable_state().entered_committee().epoch(), 1);
+}
+
+#[test]
 fn u4_legacy_batches_end_a_window_after_the_upgrade_unless_an_honest_peer_has_acked_more() {
     let (fixture, mut node) = create_observer();
     let chain = fixture.create_chain(2, 6, "a");

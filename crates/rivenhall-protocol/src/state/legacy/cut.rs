@@ -67,8 +67,8 @@ impl DurableState {
     }
 
     /// U3, U4: whether this node may ack a legacy batch, which is the child of its acked tip and has its
-    /// dependencies delivered. Honest nodes can differ in this, so a recovery, which must cover what they
-    /// have acked (S4), checks only D2.
+    /// dependencies delivered. Honest nodes can differ in this, so a node that must cover what they have acked
+    /// (S4, M6) checks only D2.
     pub(in crate::state) fn check_legacy_batch(
         &mut self,
         sender: NodeId,
@@ -77,8 +77,9 @@ impl DurableState {
     ) -> bool {
         let (chain, header) = (self.get_chain(sender), &self.get_pending(sender, height).header);
         let is_bounded = self.may_precede_upgrade(header) || has_honest_ack(chain, header);
+        let is_covering = self.is_recovering() || self.has_epoch_ended();
         self.check_legacy_numbers(sender, height)
-            && (self.is_recovering() || (is_bounded && self.check_single_content(sender, height)))
+            && (is_covering || (is_bounded && self.check_single_content(sender, height)))
     }
 
     /// U3: whether every message equals all that this node has acked or delivered under its number. Any two
