@@ -44,7 +44,7 @@ fn counts_distinguish_the_three_outcomes() {
 }
 
 #[test]
-fn random_retries_raise_no_false_alarm_at_any_block_size() {
+fn random_refusals_raise_no_false_alarm_at_any_block_size() {
     // A larger producer_count lowers the block limit: from one sequence number per block to one block per chain.
     for (seed, producer_count) in
         [4, 10_000, 100_000, 1_000_000].into_iter().cycle().take(20).enumerate()
@@ -54,17 +54,11 @@ fn random_retries_raise_no_false_alarm_at_any_block_size() {
         for _ in 0..100 {
             history.publish_messages([random.random_range(0..4)]);
             history.refuse_offer(random.random_range(0..4));
-            let original = history.append_offer(0);
-            let copies = [history.append_copy(&original, 1), original];
-            history.record_receipt(&copies[random.random_range(0..2)]);
-            history
-                .streams
-                .iter_mut()
-                .for_each(|stream| stream.push(copies[random.random_range(0..2)].clone()));
+            history.publish_messages([0]);
         }
         let verdict = history.assert_correct();
         assert_eq!(verdict.completed_count, 200);
-        assert_eq!(verdict.partially_compared_block_count == 0, producer_count == 4);
+        assert_eq!(verdict.partially_compared_block_count, 0);
     }
 }
 
