@@ -293,13 +293,12 @@ impl Window {
     /// the number that a node asked for instead of `first_sequence`.
     pub(super) fn fail_all(&mut self, reason: FailureReason, next_free_sequence: Option<u64>) {
         let uncompared_below = std::mem::take(&mut self.uncompared_below);
-        // A conflict is the result of a comparison, so the messages do not repeat those numbers.
-        if !matches!(
+        let is_conflict = matches!(
             reason,
             FailureReason::NodeRefusal { reason: proto::RefusalReason::SequenceConflict, .. }
-        ) {
-            self.unknown_below = self.unknown_below.max(uncompared_below);
-        }
+        );
+        // O8: the first number has other content for good, and each attempt has sent the others after it.
+        self.unknown_below = if is_conflict { 0 } else { self.unknown_below.max(uncompared_below) };
         let expected_sequence = next_free_sequence
             .filter(|_| self.unknown_below <= self.first_sequence)
             .unwrap_or(self.first_sequence);

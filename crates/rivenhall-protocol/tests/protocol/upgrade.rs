@@ -267,7 +267,7 @@ fn u3_two_acked_contents_block_no_recovery() {
 
 #[test]
 fn u3_two_acked_contents_block_no_entry_into_an_epoch() {
-    let fixture = Fixture::with_firms(4, 2).into_legacy();
+    let fixture = create_governed_fixture(4, 2).into_legacy();
     let chains = [(2, "a"), (3, "b")].map(|(sender, it)| fixture.create_chain(sender, 1, it));
     let mut node = create_upgraded_node(&fixture);
     node.receive_batches(chains.iter().flatten());

@@ -78,17 +78,17 @@ async fn tampered_evidence_accuses_nobody() {
 }
 
 #[tokio::test]
-async fn two_contents_under_one_number_are_both_shown_and_are_no_equivocation() {
+async fn second_content_under_one_number_is_not_acked_and_is_no_equivocation() {
     let workspace = Workspace::generate().await;
     let _nodes = start_nodes(&workspace, "conflicting_content").await;
     workspace.publish("node-2", "--producer payments", "pay 100").await.expect_success();
     for node in HONEST_NODES {
-        let mut messages = workspace.read_messages(node, "", 2).await;
-        messages.sort_by_key(|message| message["sender"].as_u64());
-        for (message, payload) in messages.iter().zip(["pay 100", "pay 101"]) {
-            let fields = ["producer", "producer_sequence", "payload"].map(|key| &message[key]);
-            assert_eq!(json!(fields), json!(["payments", 1, payload]));
-        }
+        // The liar's batch with "pay 101" has arrived.
+        workspace.wait_until_status(node, |it| it["members"][3]["stored_height"] == 1).await;
+        let messages = workspace.read_messages(node, "", 1).await;
+        let fields = ["producer", "producer_sequence", "payload"].map(|key| &messages[0][key]);
+        assert_eq!(json!(fields), json!(["payments", 1, "pay 100"]));
+        workspace.wait_until_status(node, |it| it["members"][3]["acked_height"] == 0).await;
         export_evidence(&workspace, node, 2).await.expect_failure(FAILED, &["no evidence"]);
     }
 }

@@ -142,6 +142,12 @@ impl<'a> Draft<'a> {
 
     pub(crate) fn decide(&mut self, submission: &mut Submission) -> Decision {
         let Submission { producer, first_number, after, .. } = &*submission;
+        // U2: a legacy batch with this content may still follow, so a conflict would not be final.
+        if let Some(chain) = self.state.find_missing_cut(self.state.node()) {
+            return Decision::Refuse(
+                self.outage.clone().unwrap_or(RefusalReason::CutMissing(chain)),
+            );
+        }
         if self.count_delivered(submission) > 0 {
             return Decision::Compare;
         }

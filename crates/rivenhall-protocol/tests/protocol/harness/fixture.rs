@@ -67,7 +67,8 @@ impl Fixture {
             public_key: self.committee.public_key(node),
         });
         let committee = Committee::new_legacy(members.collect(), self.committee.limits().clone());
-        Self { committee: Arc::new(committee.unwrap()) }
+        let keys = self.committee.governance_keys().clone();
+        Self { committee: Arc::new(committee.unwrap().with_governance_keys(keys).unwrap()) }
     }
 
     /// An empty batch at height 1, without dependencies.
