@@ -66,8 +66,8 @@ async fn unknown_attempt_outlasts_a_refusal_and_reserves_its_number() {
     let mut call = firm.nodes[1].accept_publish(1..=1).await;
     let [second] = publish_orders(&producer, [2]).await;
     call.read_messages(2..=2).await;
-    call.send_refusal(SequenceConflict, 1, 2);
-    assert_eq!(expect_unknown(first, "SEQUENCE_CONFLICT").await.expected_sequence, 1);
+    call.send_refusal(InvalidInput, 1, 2);
+    assert_eq!(expect_unknown(first, "INVALID_INPUT").await.expected_sequence, 1);
     expect_refused(second, "EARLIER_FAILURE").await;
 
     assert_eq!(producer.resume().await, 1);
@@ -75,14 +75,24 @@ async fn unknown_attempt_outlasts_a_refusal_and_reserves_its_number() {
 
     assert_eq!(producer.resume().await, 1);
     let [first] = publish_orders(&producer, [1]).await;
-    firm.nodes[1].accept_publish(1..=1).await.send_refusal(SequenceConflict, 1, 2);
-    expect_unknown(first, "SEQUENCE_CONFLICT").await;
+    firm.nodes[1].accept_publish(1..=1).await.send_refusal(InvalidInput, 1, 2);
+    expect_unknown(first, "INVALID_INPUT").await;
 
     assert_eq!(producer.resume().await, 1);
     let [first, other] = publish_orders(&producer, [1, 7]).await;
     firm.nodes[1].accept_publish(1..=2).await.send_receipts(1..=2);
     assert_eq!(expect_receipt(first).await.producer_sequence, 1);
     assert_eq!(expect_receipt(other).await.producer_sequence, 2);
+}
+
+#[tokio::test]
+async fn o8_conflict_ends_an_unknown_attempt() {
+    let mut firm = ScriptedFirm::start().await;
+    let producer = firm.client.create_producer(create_options(1)).unwrap();
+    let [first] = publish_orders(&producer, [1]).await;
+    drop(firm.nodes[0].accept_publish(1..=1).await);
+    firm.nodes[1].accept_publish(1..=1).await.send_refusal(SequenceConflict, 1, 2);
+    assert_eq!(expect_refused(first, "SEQUENCE_CONFLICT").await.expected_sequence, 2);
 }
 
 #[tokio::test]
