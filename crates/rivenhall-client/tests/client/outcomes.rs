@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use rivenhall_client::RefusalReason::{
-    MissingRequirement, NoQuorum, ProducerExpired, SequenceConflict, TooOldToCompare,
+    InvalidInput, MissingRequirement, NoQuorum, ProducerExpired, SequenceConflict, TooOldToCompare,
 };
 use rivenhall_client::{NodeId, ProducerOptions, Publication};
 
