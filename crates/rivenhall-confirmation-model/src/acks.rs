@@ -83,6 +83,7 @@ impl Config {
     pub(crate) fn discard_unusable_acks(&self, state: &mut State) {
         let future_losses = &self.loss_nodes[state.loss_count..];
         let can_show = future_losses.iter().any(|&index| !state.nodes[index].has_shown);
+        let can_crash = self.stalled_node.is_some() && !state.has_crashed;
         let needs_early_reports = can_show || self.has_mutation(Mutation::EarlyReceipt);
         let needs_votes = matches!(self.showing, Showing::AtFastQuorum(_));
         let mut recoveries = [(Phase::Settled, false); node::MAX_LOSS_COUNT];
@@ -96,7 +97,7 @@ impl Config {
             node.y_votes.clear_if(state.is_y_certified && !needs_votes);
             node.opening_reports.clear_if(state.is_opening_valid);
             node.opening_votes.clear_if(state.is_opening_certified);
-            node.reports.clear_if(!can_show && state.has_receipt);
+            node.reports.clear_if(!can_show && !can_crash && state.has_receipt);
             node.eligible_reports.clear_if(!needs_early_reports);
             for (loss, &(phase, is_holder)) in recoveries.iter().enumerate() {
                 let is_recovering = phase == Phase::Recovering;

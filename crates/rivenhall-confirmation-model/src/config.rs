@@ -61,6 +61,18 @@ pub enum Mutation {
     ReportAfterAdoptedEvidence,
     /// O7: a node that has dropped its branch reports the other one.
     ReportAfterBranchChange,
+    /// B11: the node counts itself beside `q - 1` peers.
+    UnsyncedOwnReport,
+    /// B11: the reports need not satisfy B8.
+    SupersededPeerReport,
+    /// S8: the node publishes at once after a crash.
+    NoStartBarrier,
+    /// S8: `q - 2` replies suffice.
+    FewerReplies,
+    /// S8: a reply need not name the start's nonce.
+    ReplyBeforeStart,
+    /// S8: a peer replies although it cannot sign.
+    ReplyDuringRecovery,
 }
 
 #[derive(Clone, Debug)]
@@ -69,6 +81,8 @@ pub struct Config {
     pub liar_count: usize,
     /// The index of the honest node that each disk loss affects, in order. At most three entries.
     pub loss_nodes: Vec<usize>,
+    /// B11: the index of an honest node that shows X from memory. It excludes `is_reduced`.
+    pub stalled_node: Option<usize>,
     pub has_equivocation: bool,
     pub has_announcement: bool,
     pub opening_parent: Option<Tip>,
@@ -95,6 +109,7 @@ impl Config {
             node_count,
             liar_count: (node_count - 1) / 3,
             loss_nodes: loss_nodes.to_vec(),
+            stalled_node: None,
             has_equivocation: true,
             has_announcement: true,
             opening_parent: None,

@@ -1,5 +1,5 @@
-//! An abstract model of one chain under B3 to B9, S3 to S5 and O4 to O7, with early showing (B10, S7).
-//! It shares no code with the product. `journal/early-showing.md` states those two rules.
+//! An abstract model of one chain under B3 to B9, S3 to S5 and O4 to O7, with early showing (B10, S7)
+//! and showing from memory (B11, S8). It shares no code with the product.
 //!
 //! The adversary controls the network, the chain's writers and `liar_count` nodes. It stores every ack
 //! that an honest node has signed, and the liars add their own acks to every quorum. The chain has two
@@ -14,6 +14,7 @@ mod properties;
 mod random;
 mod rules;
 mod search;
+mod stalled_disk;
 mod steps;
 
 use stateright::{Model, Property};
@@ -33,9 +34,10 @@ pub enum Event {
     SettledByAllPeers,
     SettledByOwnAck,
     SettledByEarlierTakeover,
+    ShownFromMemory,
 }
 
-pub const EVENT_COUNT: usize = 6;
+pub const EVENT_COUNT: usize = 7;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
@@ -74,6 +76,8 @@ pub struct State {
     /// Whether a node that loses its disk later has shown X.
     pub is_shown: bool,
     has_receipt: bool,
+    /// Whether `Config::stalled_node` has shown X from memory, and then crashed.
+    has_crashed: bool,
     /// Whether X was shown and, at some later step, unobtainable from honest nodes.
     was_lost: bool,
     /// Whether liars and unsettled nodes have ever numbered more than `f + 1`.
@@ -113,11 +117,12 @@ impl Model for Config {
         }
     }
 
-    /// Symmetry reduction: the nodes that never lose a disk are sorted. Their indexes in a
+    /// Symmetry reduction: the nodes that never lose a disk or stall are sorted. Their indexes in a
     /// counterexample therefore refer to the order at that step.
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut next = self.apply_action(state, action);
-        let first_index = self.loss_nodes.iter().max().map_or(0, |index| index + 1);
+        let first_index =
+            self.loss_nodes.iter().chain(&self.stalled_node).max().map_or(0, |index| index + 1);
         next.nodes[first_index..].sort_unstable();
         Some(next)
     }

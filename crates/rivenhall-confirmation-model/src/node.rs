@@ -107,9 +107,13 @@ pub(crate) struct Node {
     /// Like those two, for a settled ack that names the earlier takeover's announcement above its tip.
     pub(crate) has_superseded_ack: bool,
     pub(crate) has_old_superseded_ack: bool,
+    /// S8: whether the node waits for its peers' replies after a crash.
+    pub(crate) is_starting: bool,
 
     // The remaining fields survive a disk loss, because they describe what has left the node.
     pub(crate) has_shown: bool,
+    /// S8: whether a reply to the starting node lacks X.
+    pub(crate) has_replied_without_x: bool,
     pub(crate) x_votes: KnowledgeSet,
     pub(crate) y_votes: KnowledgeSet,
     pub(crate) opening_votes: KnowledgeSet,
@@ -135,7 +139,7 @@ impl Node {
         (self.has_evidence, self.has_adopted_evidence) = (false, false);
         (self.is_holder, self.has_changed_branch) = (false, false);
         self.earlier_takeover = EarlierTakeover::Unknown;
-        self.has_recovered_before_takeover = false;
+        (self.has_recovered_before_takeover, self.is_starting) = (false, false);
         (self.has_superseded_ack, self.has_old_superseded_ack) = (false, false);
         (self.has_bounding_ack, self.has_old_bound) = (false, false);
     }

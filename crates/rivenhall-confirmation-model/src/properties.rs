@@ -34,7 +34,9 @@ impl Config {
 
     /// A settled node may publish, and its batch depends on what it holds (B1).
     pub fn check_p4(&self, state: &State) -> bool {
-        let is_violation = |it: &Node| it.has_shown && it.phase == Phase::Settled && !it.is_holder;
+        let is_violation = |it: &Node| {
+            it.has_shown && it.phase == Phase::Settled && !it.is_starting && !it.is_holder
+        };
         !state.nodes.iter().any(is_violation) || (state.was_lost && state.has_exceeded_limit)
     }
 

@@ -201,6 +201,7 @@ impl Config {
         self.update_certificates(&mut next);
         self.settle_nodes(&mut next);
         self.confirm_deliveries(&mut next);
+        self.advance_stalled_node(&mut next);
         self.update_loss_flags(&mut next);
         self.discard_unusable_acks(&mut next);
         next

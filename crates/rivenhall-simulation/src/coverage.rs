@@ -21,6 +21,8 @@ const OBSERVED_COUNTERS: &[&str] = &[
     "B9: confirmation after a disk loss",
     "B9: confirmation ahead of the log order",
     "B10: message shown before its confirmation",
+    "B11: message shown from memory",
+    "S8: start without a message shown from memory",
     "S7: chain unsettled",
     "S7: settled by all peers",
     "S7: settled by an operator",

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::RngExt;
-use rivenhall_protocol::{LogIndex, NodeId, Output, Record, Replica};
+use rivenhall_protocol::{Cursor, LogIndex, NodeId, Output, Record, Replica};
 use rivenhall_storage::{
     CommitSchedule, Maintainer, PendingSync, StorageError, StoreReader, StoreWriter,
 };
@@ -33,6 +33,8 @@ pub(crate) struct Process {
     pub(crate) responders: BTreeSet<NodeId>,
     pub(crate) received_acks: checks::ReceivedAcks,
     pub(crate) received_reports: checks::ReceivedReports,
+    /// B11: what its subscribers may read from memory.
+    pub(crate) reported_cursor: Cursor,
     pub(crate) paused_until: Duration,
     pub(crate) commit_schedule: CommitSchedule,
     queued_records: Vec<(LogIndex, Record)>,
@@ -69,6 +71,7 @@ impl Process {
             responders: BTreeSet::new(),
             received_acks: Default::default(),
             received_reports: Default::default(),
+            reported_cursor: Cursor::default(),
             paused_until: Duration::ZERO,
             commit_schedule: CommitSchedule::default(),
             disk_busy_until: now,
@@ -161,6 +164,7 @@ fn run_step(world: &mut World, id: ProcessId) {
         return;
     }
     let timeout = start_commit(world, id).map_or(timeout, |delay| delay.min(timeout));
+    let timeout = show_unsynced(world, id).map_or(timeout, |delay| delay.min(timeout));
     while let Some(output) = world.get_process(id).replica.poll_output() {
         route_output(world, id, output);
     }
@@ -213,6 +217,24 @@ fn start_commit(world: &mut World, id: ProcessId) -> Option<Duration> {
     // Always another task, because a failure ends the process.
     let delay = if is_atomic { draw_sync_times(world, id).iter().sum() } else { Duration::ZERO };
     world.schedule_task(id, delay, move |world| write_records(world, id));
+    None
+}
+
+/// B11. Returns the time until it is due.
+fn show_unsynced(world: &mut World, id: ProcessId) -> Option<Duration> {
+    let now = world.now;
+    let process = world.get_process(id);
+    let due_at = process.commit_schedule.get_stall_time()?;
+    if now < due_at {
+        return Some(due_at - now);
+    }
+    let records = process.replica.poll_reported_records();
+    for (_, record) in &records {
+        if let Record::Confirmation(ids) = record {
+            process.reported_cursor.extend(ids.iter().copied());
+        }
+    }
+    process.reader.show_unsynced(records);
     None
 }
 

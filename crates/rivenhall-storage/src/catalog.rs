@@ -4,12 +4,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rivenhall_protocol::{ConfirmedCursor, Cursor, EarlyCursor, LogIndex, Position};
+use rivenhall_protocol::{ConfirmedCursor, EarlyCursor, LogIndex, Position};
 
 use crate::identity::Salt;
 use crate::index::{IndexEntry, SegmentIndex};
 use crate::manifest::Manifest;
 use crate::summary::{LogProgress, SegmentSummary};
+use crate::unsynced::UnsyncedLog;
 
 pub(crate) const FIRST_INDEX: LogIndex = LogIndex(1);
 
@@ -30,6 +31,7 @@ pub(crate) struct Catalog {
     pub(crate) confirmed: ConfirmedCursor,
     /// B10: what subscribers may read in addition.
     pub(crate) early: EarlyCursor,
+    pub(crate) unsynced: UnsyncedLog,
     /// The size of the records after the checkpoint that the store was opened with.
     pub(crate) logged_bytes: u64,
     pub(crate) checkpoint_bytes: u64,
@@ -49,6 +51,7 @@ impl Catalog {
             progress: manifest.deleted.clone(),
             confirmed: ConfirmedCursor::default(),
             early: EarlyCursor::default(),
+            unsynced: UnsyncedLog::default(),
             logged_bytes: 0,
             checkpoint_bytes: 0,
             checkpoint_index: LogIndex(0),
@@ -59,11 +62,6 @@ impl Catalog {
     pub(crate) fn add_record(&mut self, record_bytes: u64, entry: IndexEntry) {
         self.progress.add_record(entry.delivery.as_ref());
         self.active.add_record(record_bytes, entry);
-    }
-
-    /// Covers what subscribers may read.
-    pub(crate) fn get_shown_cursor(&self) -> Cursor {
-        self.early.clip_cursor(&self.confirmed, self.progress.to_cursor())
     }
 
     pub(crate) fn summarize_active(&self) -> SegmentSummary {

@@ -18,6 +18,8 @@ const SYNC_SAMPLE_COUNT: usize = 16;
 const COMMITS_PER_SYNC: u32 = 6;
 /// Each takes up to two threads.
 const MAX_RUNNING_COUNT: usize = 8;
+/// B11: a commit that takes longer no longer delays subscribers. Most on a local SSD have ended by then.
+const STALL_TIMEOUT: Duration = Duration::from_millis(5);
 
 /// The durations of the segment's last syncs.
 #[derive(Default)]
@@ -58,6 +60,11 @@ impl CommitSchedule {
             _ => self.overlap_interval?,
         };
         Some(self.started_at + interval.max(overlap_interval))
+    }
+
+    /// B11: from this time on, the driver passes the replica's reported records to the readers.
+    pub fn get_stall_time(&self) -> Option<Duration> {
+        self.running.front().map(|&(_, started_at)| started_at + STALL_TIMEOUT)
     }
 
     pub fn handle_start(&mut self, now: Duration, last_index: LogIndex) {

@@ -109,6 +109,13 @@ impl SegmentIndex {
         }
     }
 
+    /// Extends the segment to `entry`, with records that take no space.
+    pub(crate) fn add_unwritten_delivery(&mut self, entry: IndexedDelivery) {
+        let record_count = (entry.index.0 - self.first_index().0) as usize + 1;
+        self.entries.offsets.resize(record_count + 1, self.get_end().offset);
+        self.add_delivery(entry);
+    }
+
     fn add_delivery(&mut self, entry: IndexedDelivery) {
         let delivery_position = self.entries.deliveries.len() as u32;
         self.positions_by_chain.entry(entry.delivery.chain).or_default().push(delivery_position);

@@ -35,6 +35,7 @@ mod store;
 mod summary;
 mod sync_mark;
 mod tail_copies;
+mod unsynced;
 mod writer;
 
 #[cfg(feature = "simulation")]

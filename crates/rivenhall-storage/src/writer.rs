@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering;
 
 use rivenhall_protocol::{Encoded, LogIndex, Record};
 
+use crate::catalog::Catalog;
 use crate::directory::{FileName, NamedFile};
 use crate::error::{Result, StorageError};
 use crate::pending_sync::{FinishedSync, PendingSync, SyncTarget};
@@ -327,6 +328,8 @@ impl Store {
             catalog.early.apply_record(&record);
             catalog.add_record(size_bytes, record.into());
         }
+        let Catalog { unsynced, progress, .. } = &mut *catalog;
+        unsynced.remove_committed(progress, self.identity.salt);
     }
 
     /// Seals the active segment early, if it holds the record at `index`. While commits run, the

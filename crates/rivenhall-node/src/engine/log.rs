@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use rivenhall_protocol::{LogIndex, Record, Replica};
-use rivenhall_storage::{CommitSchedule, PendingSync, StorageError, StoreWriter, SyncTimes};
+use rivenhall_storage::{
+    CommitSchedule, PendingSync, StorageError, StoreReader, StoreWriter, SyncTimes,
+};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -72,6 +74,24 @@ impl Log {
             return Some(due_at);
         }
         self.start_commit(replica);
+        None
+    }
+
+    /// B11: lets subscribers read what they need not wait for. Returns the time at which that is due.
+    pub(super) fn show_unsynced(
+        &self,
+        replica: &mut Replica,
+        store: &StoreReader,
+    ) -> Option<Instant> {
+        let due_at = self.clock_origin + self.schedule.get_stall_time()?;
+        if Instant::now() < due_at {
+            return Some(due_at);
+        }
+        let records = replica.poll_reported_records();
+        if !records.is_empty() {
+            store.show_unsynced(records);
+            self.committer.deliveries.send_replace(());
+        }
         None
     }
 

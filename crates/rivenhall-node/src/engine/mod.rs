@@ -51,6 +51,7 @@ pub(crate) struct Engine {
     /// The replica's time is the duration since this instant.
     clock_origin: Instant,
     log: Log,
+    store: StoreReader,
     query_runner: QueryRunner,
     /// Run on the blocking pool. The replica bounds their number.
     queries: FuturesUnordered<JoinHandle<Answer>>,
@@ -94,7 +95,8 @@ impl Engine {
             replica,
             clock_origin: handle.clock_origin,
             log,
-            query_runner: QueryRunner::new(store, supervisor.clone()),
+            query_runner: QueryRunner::new(store.clone(), supervisor.clone()),
+            store,
             queries: FuturesUnordered::new(),
             supervisor,
             maintenance,
@@ -157,10 +159,12 @@ impl Engine {
             self.replica.advance(self.clock_origin.elapsed());
             let commit_deadline = self.log.submit_records(&mut self.replica);
             self.route_outputs();
+            let stall_deadline = self.log.show_unsynced(&mut self.replica, &self.store);
             self.publish_readiness();
 
             let deadline = self.clock_origin + self.replica.poll_timeout();
-            let deadline = commit_deadline.map_or(deadline, |it| it.min(deadline));
+            let deadline =
+                commit_deadline.into_iter().chain(stall_deadline).fold(deadline, Instant::min);
             if deadline != timer.deadline() {
                 timer.as_mut().reset(deadline);
             }

@@ -28,8 +28,8 @@ pub(super) async fn send_certificate(
     let id = id.ok_or_else(|| Status::invalid_argument("id is required"))?;
     let id = MessageId::try_from(id).map_err(reject_input)?;
     Cursor::from_iter([id]).validate(&service.committee).map_err(reject_input)?;
-    // B10: a subscriber may have seen the message before its confirmation.
-    if service.store.get_delivered_cursor().covers(id)
+    // B10, B11: a subscriber may have seen the message before its confirmation.
+    if service.store.to_live().get_delivered_cursor().covers(id)
         && !service.wait_for_confirmation(&[id]).await
     {
         return Err(Status::unavailable(format!(

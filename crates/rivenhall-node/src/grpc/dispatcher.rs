@@ -53,7 +53,7 @@ impl Dispatcher {
         let mut start_timer = interval(SCAN_START_INTERVAL);
         start_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let dispatcher = Arc::new(Self {
-            store: store.to_local(),
+            store: store.to_local().to_live(),
             deliveries,
             supervisor: supervisor.clone(),
             matcher: Mutex::default(),

@@ -66,10 +66,11 @@ pub(super) struct SubscribeStream {
 
 impl SubscribeStream {
     pub(super) fn new(
-        service: NodeService,
+        mut service: NodeService,
         request: &SubscribeRequest,
         caller: &Caller,
     ) -> Result<Self, Status> {
+        service.store = service.store.to_live();
         let mut cursor = service.decode_cursor(&request.cursor).map_err(reject_input)?;
         let patterns = &request.subject_patterns;
         if patterns.len() > MAX_SUBJECT_PATTERNS {

@@ -124,7 +124,7 @@ impl Monitor {
             lag_ms: lag.map(|lag| lag.as_millis() as u64),
             disk_stalled: staleness == Some(Staleness::DiskStalled),
             // The store has only durable deliveries (B5), unlike the replica.
-            delivered: encode_cursor(&store.get_delivered_cursor()),
+            delivered: encode_cursor(&store.to_live().get_delivered_cursor()),
             ..Default::default()
         }
     }

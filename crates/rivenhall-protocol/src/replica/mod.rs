@@ -146,7 +146,7 @@ impl Replica {
             fetcher: Fetcher::new(committee),
             report_fetcher: ReportFetcher::default(),
             forwarder: Forwarder::new(topology),
-            recovery: Recovery::new(nonce),
+            recovery: Recovery::new(nonce, &state),
             takeovers: Takeovers::new(nonce, &state),
             retention: Retention::default(),
             freshness: FreshnessTracker::new(nonce),
@@ -205,6 +205,7 @@ impl Replica {
         }
         // A probe is no sign that the peer's feeds work (R6), and starts no scan.
         if let PeerMessage::Probe(probe) = message {
+            self.recovery.handle_probe(peer, &probe);
             return self.freshness.prober.handle_probe(now, peer, probe);
         }
         // The same holds for this periodic notice.
@@ -571,6 +572,7 @@ impl Replica {
         }
         retention::shares::follow_quorums(&self.tally, &self.state, &mut self.outbox);
         self.deliver_batches(now);
+        self.recovery.start_barrier.advance(&self.state);
         let tables = (&self.peers, &self.tally, &self.intake);
         if let Some(announcement) =
             self.recovery.advance(now, &self.key, tables, &mut self.state, &mut self.outbox)
@@ -766,6 +768,21 @@ impl Replica {
         self.outbox.poll_record()
     }
 
+    /// B11: the next unsynced batches, deliveries and confirmations that subscribers may read. A driver
+    /// needs them only while its log is slow.
+    pub fn poll_reported_records(&mut self) -> Vec<(LogIndex, Record)> {
+        let Self { recovery, tally, state, outbox, .. } = self;
+        // S8 does not apply to a start with an empty log.
+        if outbox.durable_index() == LogIndex(0) {
+            return Vec::new();
+        }
+        let (own_report, announcers) =
+            (recovery.get_own_report(state), recovery.recent_announcers());
+        outbox.unsynced_deliveries.take_reported(|chain, height| {
+            tally.has_reports((chain, height), false, own_report, announcers, state)
+        })
+    }
+
     /// The next output whose preceding records are durable.
     pub fn poll_output(&mut self) -> Option<Output> {
         self.outbox.poll_output()
@@ -779,7 +796,7 @@ impl Replica {
     /// While the log is this far behind, a driver should read only a bounded amount more from each
     /// peer, so that one flooding chain cannot make the log backlogged for all.
     pub fn is_log_busy(&self) -> bool {
-        self.outbox.unsynced_bytes() >= outbox::CHAIN_UNSYNCED_BYTES
+        self.outbox.is_busy()
     }
 
     pub fn phase(&self) -> Phase {

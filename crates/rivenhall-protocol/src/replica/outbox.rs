@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use super::broadcast::confirmation::Confirmations;
 use super::broadcast::delivery::WorkList;
 use super::broadcast::recent::RecentDeliveries;
+use super::broadcast::unsynced_deliveries::UnsyncedDeliveries;
 use super::retention::space::DiskSpace;
 use crate::state::DurableState;
 use crate::state::record::Record;
@@ -27,6 +28,9 @@ pub(super) const CHAIN_UNSYNCED_BYTES: usize = MAX_UNSYNCED_BYTES / 4;
 const MAX_DEFERRED_BYTES: usize = 1 << 20;
 /// Bounds the answers to requests, which write no record, while the disk stalls.
 const MAX_HELD_OUTPUTS: usize = 8192;
+/// B11: both limits are this many times as high while only subscribers need this node's input. At
+/// 100 MB/s, they then continue through 2.7 s without a commit.
+const OVERTAKEN_FACTOR: usize = 8;
 
 #[derive(Clone, Debug)]
 pub(super) struct Outbox {
@@ -44,6 +48,7 @@ pub(super) struct Outbox {
     pub(super) space: DiskSpace,
     pub(super) work_list: WorkList,
     pub(super) confirmations: Confirmations,
+    pub(super) unsynced_deliveries: UnsyncedDeliveries,
     pub(super) recent_deliveries: RecentDeliveries,
 }
 
@@ -61,6 +66,7 @@ impl Outbox {
             space: DiskSpace::new(),
             work_list: WorkList::new(state.committee()),
             confirmations: Confirmations::new(state),
+            unsynced_deliveries: UnsyncedDeliveries::default(),
             recent_deliveries: RecentDeliveries::new(state.committee().size()),
         }
     }
@@ -75,6 +81,7 @@ impl Outbox {
         state.apply(&record);
         self.work_list.handle_record(&record, state.committee());
         self.recent_deliveries.handle_record(&record, state);
+        self.unsynced_deliveries.handle_record(state.last_index(), &record);
         let size_bytes = record.estimate_size_bytes();
         self.unsynced_sizes.push_back(size_bytes);
         self.unsynced_bytes += size_bytes;
@@ -119,6 +126,7 @@ impl Outbox {
         self.unsynced_bytes -= self.unsynced_sizes.drain(..record_count).sum::<usize>();
         self.durable_index = self.durable_index.max(index);
         self.confirmations.handle_durable(index);
+        self.unsynced_deliveries.handle_durable(index);
     }
 
     pub(super) fn poll_record(&mut self) -> Option<(LogIndex, Record)> {
@@ -142,7 +150,15 @@ impl Outbox {
     }
 
     pub(super) fn is_backlogged(&self) -> bool {
-        self.unsynced_bytes >= MAX_UNSYNCED_BYTES || self.is_full()
+        self.unsynced_bytes >= MAX_UNSYNCED_BYTES * self.get_limit_factor() || self.is_full()
+    }
+
+    pub(super) fn is_busy(&self) -> bool {
+        self.unsynced_bytes >= CHAIN_UNSYNCED_BYTES && self.get_limit_factor() == 1
+    }
+
+    fn get_limit_factor(&self) -> usize {
+        if self.unsynced_deliveries.is_overtaken(self.durable_index) { OVERTAKEN_FACTOR } else { 1 }
     }
 
     pub(super) fn durable_index(&self) -> LogIndex {
@@ -155,11 +171,7 @@ impl Outbox {
             && self.confirmations.get_first_hidden_index().is_none_or(|hidden| index < hidden)
     }
 
-    pub(super) fn unsynced_bytes(&self) -> usize {
-        self.unsynced_bytes
-    }
-
     pub(super) fn is_full(&self) -> bool {
-        self.outputs.len() >= MAX_HELD_OUTPUTS
+        self.outputs.len() >= MAX_HELD_OUTPUTS * self.get_limit_factor()
     }
 }

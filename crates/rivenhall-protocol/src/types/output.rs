@@ -217,6 +217,12 @@ pub enum Phase {
          opening or a peer that the warnings of `rivenhall status` name"
     )]
     Settling { chain_count: usize },
+    /// S8: the node acks, and does not publish yet.
+    #[error(
+        "the node is behind after its start: it has delivered what {covered_count} of \
+         {required_count} peers had then"
+    )]
+    CatchingUp { covered_count: usize, required_count: usize },
     #[error("the node is active")]
     Active,
     #[error(

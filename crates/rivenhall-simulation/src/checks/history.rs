@@ -37,6 +37,8 @@ pub(crate) struct History {
     pub(super) announcements: BTreeSet<(NodeId, Incarnation)>,
     /// By node, what it has shown to subscribers from any of its disks.
     pub(crate) shown_by_node: Vec<Position>,
+    /// B11: by node, what it has shown from memory, and that as of its last start.
+    pub(super) shown_from_memory: Vec<[Position; 2]>,
     /// The part of `shown` that its node had confirmed.
     pub(super) confirmed: Position,
     /// By node, `confirmed` at its last disk loss.
@@ -88,6 +90,7 @@ impl History {
             shown: Position::zeroed(committee.size()),
             announcements: BTreeSet::new(),
             shown_by_node: vec![Position::default(); committee.size()],
+            shown_from_memory: vec![Default::default(); committee.size()],
             confirmed: Position::default(),
             confirmed_before_loss: vec![Position::default(); committee.size()],
             has_disk_loss: false,

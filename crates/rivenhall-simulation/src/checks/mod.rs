@@ -61,6 +61,7 @@ pub(crate) fn check_restart(
         durability::adopt_recovered_log(world, machine, state.last_index(), reader);
         durability::check_recovered_state(&world.machines[machine].log, state);
         durability::probe_power_loss(world, machine);
+        shown::record_start(world, machine);
     }
 }
 

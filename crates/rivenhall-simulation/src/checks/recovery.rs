@@ -36,7 +36,10 @@ pub(super) fn check_phase(world: &mut World, id: ProcessId, phase: &Phase) {
             world.coverage.count("S2: old disk revealed");
             machine.disk_loss = Some(DiskLoss::Evident);
         }
-        (Some(DiskLoss::Silent(witnesses)), Phase::Active | Phase::Settling { .. }) => {
+        (
+            Some(DiskLoss::Silent(witnesses)),
+            Phase::Active | Phase::Settling { .. } | Phase::CatchingUp { .. },
+        ) => {
             let witnesses = witnesses.clone();
             handle_unrevealed_rollback(world, index, witnesses);
         }

@@ -97,8 +97,16 @@ pub(crate) fn check_shown(world: &mut World, machine: usize, id: MessageId) {
     if !world.machines[machine].is_faulty {
         let height = find_height(world, id);
         world.history.shown.raise_entry(id.sender, height);
+        let log = &world.machines[machine].log;
+        if !world.history.to_shown_cursor(log).covers(id) {
+            world.coverage.count("B11: message shown from memory");
+            world.history.shown_from_memory[machine][0].raise_entry(id.sender, height);
+            let own_count = usize::from(log.delivered[id.sender] >= height);
+            check_holders(world, id.sender, height, world.history.compute_quorum() + own_count);
+            return check_confirmed(world, machine, id);
+        }
         world.history.shown_by_node[machine].raise_entry(id.sender, height);
-        let is_early = !world.machines[machine].log.replayed_state.confirmed_cursor().covers(id);
+        let is_early = !log.replayed_state.confirmed_cursor().covers(id);
         world.coverage.add_events("B10: message shown before its confirmation", is_early.into());
         if is_early {
             check_holders(world, id.sender, height, world.history.compute_early_quorum());
@@ -133,6 +141,15 @@ fn check_holders(world: &World, chain: NodeId, height: Height, min_count: usize)
         holder_count + world.config.faulty_nodes.len() >= min_count,
         "B9, B10: {chain}/{height} is shown, and only {holder_count} honest nodes hold it"
     );
+}
+
+/// The node has checked the records of its previous process, and starts the next one.
+pub(super) fn record_start(world: &mut World, machine: usize) {
+    let [shown, shown_before_start] = &mut world.history.shown_from_memory[machine];
+    let is_lost =
+        shown != shown_before_start && !shown.is_within(&world.machines[machine].log.delivered);
+    world.coverage.add_events("S8: start without a message shown from memory", is_lost.into());
+    shown_before_start.clone_from(shown);
 }
 
 /// The node has durably noted a disk loss.
@@ -195,11 +212,14 @@ pub(super) fn check_showing(world: &World, machine: usize, id: MessageId) {
 
 /// P4: the node on `machine` has signed `header`, so that must follow all that the node has shown.
 pub(super) fn check_own_header(history: &History, machine: usize, header: &Header) {
-    let shown = &history.shown_by_node[machine];
+    let mut shown = history.shown_by_node[machine].clone();
+    // S8. What this process has shown from memory may be later than `header`.
+    let from_memory = history.shown_from_memory[machine][1].entries();
+    from_memory.for_each(|(chain, height)| shown.raise_entry(chain, height));
     assert!(
         header.message_count == 0 || shown.is_within(&header.dependencies),
         "P4: node {machine} sends {} after showing {}",
         describe_batch(header),
-        describe_heights(shown)
+        describe_heights(&shown)
     );
 }

@@ -47,9 +47,10 @@ fn poll_stream(world: &mut World, index: usize) {
 fn open_stream(world: &mut World, index: usize) -> Option<(ProcessId, Subscription)> {
     let id = world.machines.choose(&mut world.random).filter(|it| !it.is_faulty)?.process_id()?;
     let cursor = world.subscribers[index].cursor.clone();
-    let result = world.get_process(id).reader.subscribe(cursor.clone());
+    let result = world.get_process(id).reader.to_live().subscribe(cursor.clone());
     let subscription = check_read(world, index, id, result)?;
-    let delivered = world.history.to_shown_cursor(&world.machines[id.machine].log);
+    let mut delivered = world.history.to_shown_cursor(&world.machines[id.machine].log);
+    delivered.merge(&world.get_process(id).reported_cursor);
     assert_eq!(
         subscription.is_some(),
         delivered.includes(&cursor),

@@ -1,5 +1,7 @@
 //! Faults of processes and disks that lose nothing synced. Any number of nodes may have them.
 
+use rand::RngExt;
+
 use super::{draw_fault_duration, draw_machine};
 use crate::machine::{self, DiskFailure};
 use crate::process::request_step;
@@ -52,6 +54,10 @@ pub(super) fn stall_disk(world: &mut World) -> Option<()> {
     let (index, duration) = (draw_machine(world), draw_fault_duration(world));
     world.machines[index].disk_stalled_until = world.now + duration;
     trace!(world, "the disk of machine {index} stalls for {duration:?}");
+    // B11: subscribers have then read what the disk lacks.
+    if let Some(id) = world.machines[index].process_id().filter(|_| world.random.random_bool(0.3)) {
+        world.schedule_task(id, duration * 9 / 10, move |world| machine::cut_power(world, index));
+    }
     Some(())
 }
 

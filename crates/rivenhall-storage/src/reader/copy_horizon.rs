@@ -38,7 +38,7 @@ impl CopyHorizons {
 }
 
 fn get_version(chain: NodeId, reader: &StoreReader) -> ChainVersion {
-    let height = reader.store.catalog.read().progress.get_chain(chain).height;
+    let height = reader.get_progress(&reader.store.catalog.read()).get_chain(chain).height;
     (height, reader.get_delivered_cursor().get(chain))
 }
 

@@ -79,9 +79,12 @@ impl StoreReader {
         self.get_archive()?.find_intact_copy(self, id)
     }
 
-    /// Reads from the disk, never from a cache.
+    /// Reads a committed record from the disk, never from a cache.
     pub(crate) fn read_encoded(&self, index: LogIndex, extent: Extent) -> Result<Encoded> {
-        Ok(self.read_stored(index, extent)?.1)
+        match self.get_unsynced_batch(index) {
+            Some(batch) => Ok(Record::Batch(batch).encode()),
+            None => Ok(self.read_stored(index, extent)?.1),
+        }
     }
 }
 

@@ -6,6 +6,7 @@ mod copy_horizon;
 mod delivered_batch;
 mod delivery;
 mod extract;
+mod live;
 mod open_segments;
 mod order_check;
 mod outgoing;
@@ -44,6 +45,7 @@ const MAX_DELIVERIES_PER_QUERY: usize = 256;
 pub struct StoreReader {
     pub(crate) store: Arc<Store>,
     slowest_medium: Medium,
+    is_live: bool,
     open_segments: Option<Arc<OpenSegments>>,
 }
 
@@ -56,7 +58,7 @@ enum Medium {
 
 impl StoreReader {
     pub(crate) fn new(store: Arc<Store>) -> Self {
-        Self { store, slowest_medium: Medium::Archive, open_segments: None }
+        Self { store, slowest_medium: Medium::Archive, is_live: false, open_segments: None }
     }
 
     /// A reader that fails with [`StorageError::NotLocal`] instead of waiting for the archive.
@@ -84,9 +86,9 @@ impl StoreReader {
         if medium <= self.slowest_medium { Ok(()) } else { Err(StorageError::NotLocal) }
     }
 
-    /// Covers every message that subscribers may see (B9, B10). Clients learn of no other.
+    /// Covers every message that subscribers may see (B9 to B11). Clients learn of no other.
     pub fn get_delivered_cursor(&self) -> Cursor {
-        self.store.catalog.read().get_shown_cursor()
+        self.get_shown_cursor(&self.store.catalog.read())
     }
 
     /// B9: covers every message that has a receipt and a certificate.
@@ -97,13 +99,7 @@ impl StoreReader {
 
     /// Also covers the deliveries that are not confirmed.
     pub(crate) fn get_logged_cursor(&self) -> Cursor {
-        self.store.catalog.read().progress.to_cursor()
-    }
-
-    /// B10: whether subscribers may see `delivery`.
-    fn is_shown(&self, delivery: &Delivery) -> bool {
-        let (catalog, id) = (self.store.catalog.read(), subscription::get_last_id(delivery));
-        catalog.early.covers(id) || catalog.confirmed.covers(id)
+        self.get_progress(&self.store.catalog.read()).to_cursor()
     }
 
     /// B9: whether a quorum has reported `delivery`.
@@ -134,7 +130,9 @@ impl StoreReader {
 
     /// Returns the batch at `index` if it is in memory.
     pub fn get_cached_batch(&self, index: LogIndex) -> Option<Arc<VerifiedBatch>> {
-        self.store.recent_batches.get_batch(index).or_else(|| self.store.loaded_batches.get(index))
+        self.get_unsynced_batch(index)
+            .or_else(|| self.store.recent_batches.get_batch(index))
+            .or_else(|| self.store.loaded_batches.get(index))
     }
 
     pub(crate) fn load_batch(&self, index: LogIndex) -> Result<Arc<VerifiedBatch>> {
@@ -265,7 +263,7 @@ impl StoreReader {
     }
 
     /// Runs `query` on the first sealed segment at whose end the monotonic predicate `is_reached`
-    /// holds, or else on the active one. `query` may run under the catalog's lock, so it only
+    /// holds, or else on the active or the unsynced one. `query` may run under the catalog's lock, so it only
     /// copies entries out.
     pub(crate) fn query_index<T>(
         &self,
@@ -280,7 +278,9 @@ impl StoreReader {
         let skipped_count =
             catalog.sealed.partition_point(|summary| !is_reached(&summary.progress));
         let Some(summary) = catalog.sealed.get(skipped_count).cloned() else {
-            return Ok(query(&catalog.active));
+            let unsynced =
+                self.get_unsynced_segment(&catalog).filter(|_| !is_reached(&catalog.progress));
+            return Ok(query(unsynced.map_or(&catalog.active, |(index, _)| index)));
         };
         drop(catalog);
         Ok(query(self.load_index(&summary)?.as_ref()))

@@ -130,7 +130,9 @@ impl Subscription {
     fn get_source_height(&self, chain: NodeId, tier: Tier) -> Height {
         match tier {
             Tier::Archive(chunk) => chunk.get_end().get_chain(chain).height,
-            _ => self.reader.store.catalog.read().progress.get_chain(chain).height,
+            _ => {
+                self.reader.get_progress(&self.reader.store.catalog.read()).get_chain(chain).height
+            }
         }
     }
 

@@ -158,9 +158,9 @@ impl StoreReader {
     fn get_read_limit(&self, cursor: &Cursor) -> Cursor {
         let catalog = self.store.catalog.read();
         if cursor.includes(&catalog.progress.get_snapshot_cursor()) {
-            catalog.get_shown_cursor()
+            self.get_shown_cursor(&catalog)
         } else {
-            catalog.progress.to_cursor()
+            self.get_progress(&catalog).to_cursor()
         }
     }
 
@@ -220,6 +220,10 @@ impl StoreReader {
         cursor: &Cursor,
         mut visit: impl FnMut(&Delivery),
     ) -> Result<()> {
+        // First, because these move to the segments.
+        if let Some((index, _)) = self.get_unsynced_segment(&self.store.catalog.read()) {
+            index.list_deliveries_with_duplicates().for_each(|delivery| visit(delivery));
+        }
         let segments = self.list_segments(|summary| {
             // G5: the archived delivery of a skipped message may lack the links of its skip.
             let is_skipped = |id| summary.progress.get_snapshot_cursor().covers(id);
@@ -429,7 +433,7 @@ impl Subscription {
         let is_cached = matches!(tier, Tier::Cache);
         let reader = self.get_log_reader(tier);
         let limit = reader.get_read_limit(&self.cursor);
-        let last_index = reader.store.catalog.read().progress.last_index;
+        let last_index = reader.get_progress(&reader.store.catalog.read()).last_index;
         let mut start = reader.find_first_unread(&self.cursor, &limit)?;
         while start <= last_index && !self.cursor.includes(&limit) {
             let is_unread = |delivery: &Delivery| {

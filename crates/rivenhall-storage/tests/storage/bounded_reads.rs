@@ -11,7 +11,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use rivenhall_protocol::{Cursor, MaintenanceRequest, NodeId};
+use rivenhall_protocol::{Cursor, LogIndex, MaintenanceRequest, NodeId, Record};
 use rivenhall_storage::{
     ArchiveOptions, Archiver, DeliveredBatch, Maintainer, MemoryArchive, MemoryFileSystem,
     StorageError, StoreOptions, StoreReader, StoreWriter, Subscription, format_store, open_store,
@@ -35,14 +35,22 @@ pub(crate) fn create_store(node: NodeId, options: StoreOptions) -> (StoreWriter,
     (writer, reader)
 }
 
-/// Node 0 reads from its cache, and node 1 from its log. The others have deleted part of their logs,
-/// and have archives.
+/// Node 0 reads from its cache, and node 1 from its log and sometimes from unsynced records (B11).
+/// The others have deleted part of their logs, and have archives.
 fn store_history(history: &RandomHistory, node: NodeId) -> StoreReader {
     let options = match node.0 {
         0 => StoreOptions::default(),
         _ => OPTIONS,
     };
     let ((mut writer, reader), groups) = (create_store(node, options), history.create_groups(node));
+    if node.0 == 1 && history.batches.len().is_multiple_of(2) {
+        let (committed, unsynced) = groups.split_at(groups.len() / 2);
+        committed.iter().for_each(|group| writer.commit(group.clone()).unwrap());
+        let ids = history.list_deliveries(node).into_iter().map(|it| it.0).collect();
+        reader.show_unsynced(unsynced.concat());
+        reader.show_unsynced(vec![(LogIndex(u64::MAX), Record::Confirmation(ids))]);
+        return reader.to_live();
+    }
     groups.iter().for_each(|group| writer.commit(group.clone()).unwrap());
     if node.0 < 2 {
         return reader;

@@ -8,7 +8,7 @@ use rivenhall_storage::{ArchiveOptions, Archiver, Maintainer, MemoryArchive, Sto
 
 use crate::fixture::{
     HISTORY, HistoryStore, NODE, SMALL_OPTIONS, create_id, format_node, list_confirmed_ids,
-    list_delivered_ids, read_from_cursor,
+    list_delivered_ids, list_shown_ids, read_from_cursor, read_visible_ids,
 };
 
 /// Returns how many delivered messages `reader` hides.
@@ -101,5 +101,33 @@ fn b10_early_delivery_has_no_certificate_and_is_shown_also_after_a_restart() {
         assert_eq!(read_from_cursor(reader, Cursor::default()), ids);
         assert_eq!(reader.get_confirmed_cursor(), list_confirmed_ids(store.list_records()));
         assert!(reader.get_certificate(*ids.last().unwrap()).unwrap().is_none());
+    }
+}
+
+#[test]
+fn b11_only_a_live_reader_sees_unsynced_deliveries_and_each_once() {
+    for lead_count in [1, 3, HISTORY.len()] {
+        let mut store = HistoryStore::open(format_node(NODE), SMALL_OPTIONS).unwrap();
+        // A log without a confirmation is that of an earlier release.
+        store.commit_groups(1).unwrap();
+        let live = store.reader.to_live();
+        let mut subscription = live.subscribe(Cursor::default()).unwrap().unwrap();
+        let (mut ids, mut unsynced_count) = (Vec::new(), 0);
+        for group_index in 1..HISTORY.len() + lead_count {
+            live.show_unsynced(HISTORY.get(group_index).cloned().unwrap_or_default());
+            ids.extend(read_visible_ids(&mut subscription).unwrap());
+            let records = || HISTORY.iter().take(group_index + 1).flatten();
+            let expected = list_shown_ids(records());
+            assert_eq!(read_from_cursor(&live, Cursor::default()), expected);
+            assert_eq!(ids.len(), expected.len());
+            assert_eq!(live.get_delivered_cursor(), Cursor::from_iter(ids.iter().copied()));
+            assert_eq!(read_from_cursor(&live, live.get_delivered_cursor()), []);
+            assert_confirmed_prefix(&store, &store.reader);
+            unsynced_count +=
+                store.reader.get_delivered_cursor().count_uncovered(&live.get_delivered_cursor());
+            store.commit_groups((group_index >= lead_count).into()).unwrap();
+        }
+        assert!(unsynced_count > 0);
+        store.assert_complete();
     }
 }

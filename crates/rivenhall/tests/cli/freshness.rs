@@ -45,6 +45,9 @@ async fn node_whose_sync_hangs_blames_its_disk_and_its_clients_fail_over() {
     assert_eq!(get_column(&receipts, "sender"), [1]);
     let result = workspace.run("subscribe --profile firm-0/client.toml --idle-timeout 1ms").await;
     assert_eq!(get_column(&result.expect_json_lines(), "payload"), ["first", "second"]);
+    // B11
+    let result = workspace.run("subscribe --profile node-0/client.toml --count 2").await;
+    assert_eq!(get_column(&result.expect_json_lines(), "payload"), ["first", "second"]);
 
     assert_contains(&wait_for_metric(&workspace, "disk_stalled 1").await, &["rivenhall_current 0"]);
     assert_contains(&send_request(&workspace, "GET /readyz").await, &["503", "disk"]);

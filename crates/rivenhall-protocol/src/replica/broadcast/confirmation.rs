@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::confirmation_queue::ConfirmationQueue;
+use super::confirmation_queue::{ConfirmationQueue, ReportedDelivery};
 use super::own_report::OwnReport;
 use super::tally::Tally;
 use crate::replica::outbox::Outbox;
@@ -12,6 +12,7 @@ use crate::replica::view::View;
 use crate::state::DurableState;
 use crate::state::record::{Delivery, Record};
 use crate::types::counters::Counter;
+use crate::types::cursor::Cursor;
 use crate::types::ids::{Height, LogIndex, MessageId, NodeId};
 use crate::types::output::{Comparison, Outgoing, Output, Receipt, SessionEvent, SessionId};
 use crate::wire::PeerMessage;
@@ -115,24 +116,31 @@ pub(in crate::replica) fn confirm_deliveries(
     state: &mut DurableState,
     outbox: &mut Outbox,
 ) {
-    let has_reports =
-        |chain, height| tally.has_reports(chain, height, own_report, recent_announcers, state);
-    if let Some((first_index, cursor)) = outbox.confirmations.queue.take_reported(has_reports) {
-        let index = outbox.append_record(state, Record::Confirmation(cursor.entries().collect()));
+    let confirmed = outbox.confirmations.queue.take_reported(|it| {
+        let batch = (it.last_id.sender, it.height);
+        tally.has_reports(batch, true, own_report, recent_announcers, state)
+    });
+    if let Some(first_index) = confirmed.iter().map(|it| it.index).min() {
+        let index = outbox.append_record(state, Record::Confirmation(list_last_ids(&confirmed)));
         outbox.confirmations.unsynced.push_back((index, first_index));
+        outbox.unsynced_deliveries.handle_confirmation(index, confirmed);
     }
     if state.committee().has_early_showing() && matches!(own_report, OwnReport::Valid) {
-        let cursor = outbox.confirmations.queue.mark_shown(|delivery| {
+        let shown = outbox.confirmations.queue.mark_shown(|delivery| {
             let (chain, slot) = (delivery.last_id.sender, (delivery.incarnation, delivery.height));
             tally.has_eligible_reports(chain, slot, recent_announcers, state)
         });
-        if cursor.entries().next().is_some() {
-            outbox.append_record(state, Record::Showing(cursor.entries().collect()));
+        if !shown.is_empty() {
+            outbox.append_record(state, Record::Showing(list_last_ids(&shown)));
         }
     }
     for output in outbox.confirmations.take_events(state) {
         outbox.push_confirmed(output);
     }
+}
+
+fn list_last_ids(deliveries: &[ReportedDelivery]) -> Vec<MessageId> {
+    Cursor::from_iter(deliveries.iter().map(|it| it.last_id)).entries().collect()
 }
 
 /// Answers a [`PeerMessage::ReportRequest`] with the newest acks of `signers` that report that batch.

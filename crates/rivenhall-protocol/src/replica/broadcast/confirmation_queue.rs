@@ -10,7 +10,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 use crate::state::record::Delivery;
 use crate::state::{DurableState, PendingBatch};
-use crate::types::cursor::Cursor;
 use crate::types::ids::{Height, Incarnation, LogIndex, MessageId, NodeId, Sequence};
 use crate::types::names::ProducerKey;
 use crate::types::summary::RequiredNumber;
@@ -32,8 +31,6 @@ pub(super) struct UnconfirmedDelivery {
     first_sequence: Sequence,
     /// Those on other chains that were unconfirmed at the delivery. Mostly there is none.
     prerequisites: Vec<(NodeId, Height)>,
-    /// This many leading `prerequisites` are known to be shown.
-    shown_prerequisite_count: usize,
     run_count: usize,
 }
 
@@ -41,13 +38,23 @@ impl UnconfirmedDelivery {
     fn is_empty(&self) -> bool {
         self.first_sequence > self.last_id.sequence
     }
+
+    fn to_reported(&self) -> ReportedDelivery {
+        ReportedDelivery { height: self.height, last_id: self.last_id, index: self.index }
+    }
+}
+
+/// What remains of an [`UnconfirmedDelivery`] once it has its reports.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ReportedDelivery {
+    pub(super) height: Height,
+    pub(super) last_id: MessageId,
+    pub(super) index: LogIndex,
 }
 
 #[derive(Clone, Debug, Default)]
 struct ChainQueue {
     deliveries: VecDeque<UnconfirmedDelivery>,
-    /// B10: this many leading `deliveries` are shown.
-    shown_count: usize,
     /// By producer and first number, the height of each run in `deliveries` and of some before them.
     run_heights: BTreeMap<(ProducerKey, u64), Height>,
     /// The runs in `deliveries`.
@@ -69,19 +76,88 @@ impl ChainQueue {
         Some(self.deliveries[count.checked_sub(1)?].height)
     }
 
-    /// Every height below the result is shown or confirmed, if it is delivered.
-    fn get_first_hidden_height(&self) -> Height {
-        self.deliveries.get(self.shown_count).map_or(Height(u64::MAX), |it| it.height)
-    }
-
-    fn pop_delivery(&mut self) -> Option<UnconfirmedDelivery> {
-        let delivery = self.deliveries.pop_front()?;
-        self.shown_count = self.shown_count.saturating_sub(1);
+    /// Returns the number of its items.
+    fn pop_delivery(&mut self) -> usize {
+        let delivery = self.deliveries.pop_front().expect("a frontier has passed it");
         self.run_count -= delivery.run_count;
         if self.run_heights.len() > 2 * self.run_count {
             self.run_heights.retain(|_, height| *height > delivery.height);
         }
-        Some(delivery)
+        1 + delivery.run_count + delivery.prerequisites.len()
+    }
+}
+
+/// The deliveries that have passed one rule, as have their prerequisites. Indexed by chain.
+#[derive(Clone, Debug)]
+struct Frontier {
+    /// This many leading deliveries have passed.
+    passed_counts: Vec<usize>,
+    /// The height of the next one, or the maximum if there is none.
+    first_heights: Vec<Height>,
+    /// This many of its leading prerequisites are known to have passed.
+    prerequisite_counts: Vec<usize>,
+}
+
+impl Frontier {
+    fn new(chain_count: usize) -> Self {
+        Self {
+            passed_counts: vec![0; chain_count],
+            first_heights: vec![Height(u64::MAX); chain_count],
+            prerequisite_counts: vec![0; chain_count],
+        }
+    }
+
+    fn set_passed_count(&mut self, chain_index: usize, chain: &ChainQueue, count: usize) {
+        (self.passed_counts[chain_index], self.prerequisite_counts[chain_index]) = (count, 0);
+        self.first_heights[chain_index] =
+            chain.deliveries.get(count).map_or(Height(u64::MAX), |it| it.height);
+    }
+
+    /// Passes every delivery that `has_reports`, and appends it to `passed`. An empty batch needs no
+    /// report, and is not appended.
+    fn advance(
+        &mut self,
+        chains: &[ChainQueue],
+        mut has_reports: impl FnMut(&UnconfirmedDelivery) -> bool,
+        passed: &mut Vec<ReportedDelivery>,
+    ) {
+        // Reports do not change meanwhile, so only a chain that waits for another is examined again.
+        let mut blocked_chains = Vec::new();
+        let mut advance_chain = |frontier: &mut Self, index: usize, blocked: &mut Vec<usize>| {
+            let (chain, initial_count) = (&chains[index], frontier.passed_counts[index]);
+            while let Some(delivery) = chain.deliveries.get(frontier.passed_counts[index]) {
+                if !frontier.check_prerequisites(index, delivery) {
+                    blocked.push(index);
+                    break;
+                }
+                if !delivery.is_empty() {
+                    if !has_reports(delivery) {
+                        break;
+                    }
+                    passed.push(delivery.to_reported());
+                }
+                frontier.set_passed_count(index, chain, frontier.passed_counts[index] + 1);
+            }
+            frontier.passed_counts[index] > initial_count
+        };
+        let mut has_progressed = false;
+        for index in 0..chains.len() {
+            has_progressed |= self.first_heights[index] < Height(u64::MAX)
+                && advance_chain(self, index, &mut blocked_chains);
+        }
+        while std::mem::take(&mut has_progressed) {
+            for index in std::mem::take(&mut blocked_chains) {
+                has_progressed |= advance_chain(self, index, &mut blocked_chains);
+            }
+        }
+    }
+
+    /// Whether all prerequisites of `delivery`, the next one at `chain_index`, have passed.
+    fn check_prerequisites(&mut self, chain_index: usize, delivery: &UnconfirmedDelivery) -> bool {
+        let count = &mut self.prerequisite_counts[chain_index];
+        let has_passed = |it: &&(NodeId, Height)| it.1 < self.first_heights[it.0.index()];
+        *count += delivery.prerequisites[*count..].iter().take_while(has_passed).count();
+        *count == delivery.prerequisites.len()
     }
 }
 
@@ -94,8 +170,10 @@ pub(super) struct ConfirmationQueue {
     reported_count: usize,
     /// The deliveries after `group`, indexed by chain.
     chains: Vec<ChainQueue>,
-    /// The height of the first delivery in each of `chains`, or the maximum if there is none.
-    first_heights: Vec<Height>,
+    /// Deliveries leave `chains` as soon as they have passed this.
+    confirmed: Frontier,
+    /// B10. It includes `confirmed`.
+    shown: Frontier,
     /// The deliveries in `chains`, their runs and their prerequisites.
     item_count: usize,
 }
@@ -112,7 +190,6 @@ impl ConfirmationQueue {
                 index,
                 first_sequence: last_id.sequence,
                 prerequisites: Vec::new(),
-                shown_prerequisite_count: 0,
                 run_count: 0,
             })
         };
@@ -121,7 +198,8 @@ impl ConfirmationQueue {
             group: state.committee().node_ids().filter_map(get_delivery).collect(),
             reported_count: 0,
             chains: vec![ChainQueue::default(); chain_count],
-            first_heights: vec![Height(u64::MAX); chain_count],
+            confirmed: Frontier::new(chain_count),
+            shown: Frontier::new(chain_count),
             item_count: 0,
         }
     }
@@ -151,10 +229,12 @@ impl ConfirmationQueue {
             index: LogIndex(state.last_index().0 + 1),
             first_sequence,
             prerequisites,
-            shown_prerequisite_count: 0,
             run_count,
         });
-        self.first_heights[sender.index()] = chain.deliveries[0].height;
+        for frontier in [&mut self.confirmed, &mut self.shown] {
+            let first_height = &mut frontier.first_heights[sender.index()];
+            *first_height = height.min(*first_height);
+        }
     }
 
     /// The highest unconfirmed prerequisite on each other chain that has one.
@@ -166,7 +246,7 @@ impl ConfirmationQueue {
     ) -> Vec<(NodeId, Height)> {
         let dependencies = batch.header.dependencies.entries();
         let mut prerequisites = Vec::from_iter(dependencies.filter(|&(chain, height)| {
-            height >= self.first_heights[chain.index()] && chain != delivery.chain
+            height >= self.confirmed.first_heights[chain.index()] && chain != delivery.chain
         }));
         let mut insert_prerequisite = |chain, height: Option<Height>| {
             let Some(height) = height else { return };
@@ -198,88 +278,40 @@ impl ConfirmationQueue {
         self.group.get(self.reported_count).or_else(|| deliveries.min_by_key(|it| it.index))
     }
 
-    /// Removes every delivery that passes `has_reports`, as do its prerequisites. An empty batch needs
-    /// no report. Returns the lowest index and the last messages of the removed ones.
+    /// Removes every delivery that passes `has_reports`, as do its prerequisites. Returns those with messages.
     pub(super) fn take_reported(
         &mut self,
-        mut has_reports: impl FnMut(NodeId, Height) -> bool,
-    ) -> Option<(LogIndex, Cursor)> {
-        let mut is_reported =
-            |it: &UnconfirmedDelivery| it.is_empty() || has_reports(it.last_id.sender, it.height);
+        mut has_reports: impl FnMut(&UnconfirmedDelivery) -> bool,
+    ) -> Vec<ReportedDelivery> {
         let unreported = &self.group[self.reported_count..];
-        self.reported_count += unreported.iter().take_while(|it| is_reported(it)).count();
+        self.reported_count += unreported.iter().take_while(|it| has_reports(it)).count();
         if self.reported_count < self.group.len() {
-            return None;
+            return Vec::new();
         }
         self.reported_count = 0;
-        let mut first_index = self.group.first().map(|it| it.index);
-        let mut cursor = Cursor::default();
-        cursor.extend(self.group.drain(..).map(|it| it.last_id));
-        let mut is_pass_due = self.item_count > 0;
-        while is_pass_due {
-            let (initial_item_count, mut is_any_blocked) = (self.item_count, false);
-            for (chain_index, chain) in self.chains.iter_mut().enumerate() {
-                while let Some(delivery) = chain.deliveries.front_mut() {
-                    let is_confirmed = |&mut (chain, height): &mut (NodeId, Height)| {
-                        height < self.first_heights[chain.index()]
-                    };
-                    while delivery.prerequisites.pop_if(is_confirmed).is_some() {
-                        self.item_count -= 1;
-                    }
-                    is_any_blocked |= !delivery.prerequisites.is_empty();
-                    if !delivery.prerequisites.is_empty() || !is_reported(delivery) {
-                        break;
-                    }
-                    let delivery = chain.pop_delivery().expect("it has just been examined");
-                    self.item_count -= 1 + delivery.run_count;
-                    self.first_heights[chain_index] =
-                        chain.deliveries.front().map_or(Height(u64::MAX), |it| it.height);
-                    if !delivery.is_empty() {
-                        cursor.advance(delivery.last_id);
-                        first_index = first_index.into_iter().chain([delivery.index]).min();
-                    }
-                }
+        let mut reported = Vec::from_iter(self.group.drain(..).map(|it| it.to_reported()));
+        self.confirmed.advance(&self.chains, has_reports, &mut reported);
+        for index in 0..self.chains.len() {
+            let (chain, count) = (&mut self.chains[index], self.confirmed.passed_counts[index]);
+            if count > 0 {
+                self.item_count -= (0..count).map(|_| chain.pop_delivery()).sum::<usize>();
+                self.confirmed.set_passed_count(index, chain, 0);
+                let shown_count = self.shown.passed_counts[index].saturating_sub(count);
+                self.shown.set_passed_count(index, chain, shown_count);
             }
-            is_pass_due = is_any_blocked && self.item_count < initial_item_count;
         }
-        Some((first_index?, cursor))
+        reported
     }
 
-    /// B10: marks every delivery as shown that passes `has_reports`, and whose prerequisites are shown
-    /// or confirmed. Returns their last messages.
+    /// B10: like [`Self::take_reported`], but prerequisites need only be shown, and nothing is removed.
     pub(super) fn mark_shown(
         &mut self,
-        mut has_reports: impl FnMut(&UnconfirmedDelivery) -> bool,
-    ) -> Cursor {
-        let (mut cursor, mut is_pass_due) = (Cursor::default(), self.group.is_empty());
-        while is_pass_due {
-            let (mut has_progressed, mut is_any_blocked) = (false, false);
-            for chain_index in 0..self.chains.len() {
-                while let ChainQueue { deliveries, shown_count, .. } = &self.chains[chain_index]
-                    && let Some(delivery) = deliveries.get(*shown_count)
-                {
-                    let is_shown = |&&(chain, height): &&(NodeId, Height)| {
-                        height < self.chains[chain.index()].get_first_hidden_height()
-                    };
-                    let unchecked =
-                        delivery.prerequisites.iter().skip(delivery.shown_prerequisite_count);
-                    let count =
-                        delivery.shown_prerequisite_count + unchecked.take_while(is_shown).count();
-                    let is_blocked = count < delivery.prerequisites.len();
-                    let is_shown = !is_blocked && (delivery.is_empty() || has_reports(delivery));
-                    cursor.extend((is_shown && !delivery.is_empty()).then_some(delivery.last_id));
-                    let chain = &mut self.chains[chain_index];
-                    chain.deliveries[chain.shown_count].shown_prerequisite_count = count;
-                    is_any_blocked |= is_blocked;
-                    if !is_shown {
-                        break;
-                    }
-                    chain.shown_count += 1;
-                    has_progressed = true;
-                }
-            }
-            is_pass_due = is_any_blocked && has_progressed;
+        has_reports: impl FnMut(&UnconfirmedDelivery) -> bool,
+    ) -> Vec<ReportedDelivery> {
+        let mut shown = Vec::new();
+        if self.group.is_empty() {
+            self.shown.advance(&self.chains, has_reports, &mut shown);
         }
-        cursor
+        shown
     }
 }

@@ -15,4 +15,5 @@ pub(super) mod recent;
 mod reports;
 pub(super) mod tally;
 mod throttle;
+pub(super) mod unsynced_deliveries;
 mod votes;

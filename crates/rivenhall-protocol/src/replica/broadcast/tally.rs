@@ -201,10 +201,11 @@ impl Tally {
 
     /// B9: whether q nodes have delivered `chain` up to `height`, which this node has. A report counts
     /// only in an ack that satisfies B8, because its signer may have lost its disk since.
+    /// B11: this node is one of them only if `may_count_self`.
     pub(crate) fn has_reports(
         &mut self,
-        chain: NodeId,
-        height: Height,
+        (chain, height): (NodeId, Height),
+        may_count_self: bool,
         own_report: OwnReport,
         recent_announcers: &[NodeId],
         state: &DurableState,
@@ -221,7 +222,8 @@ impl Tally {
                 let is_compatible = !has_own_report || own_report.is_compatible(ack, state.node());
                 (signer != state.node() && is_compatible).then(|| Arc::clone(&ack.progress))
             });
-            let own_count = usize::from(has_own_report && !excluded.contains(&state.node()));
+            let own_count =
+                usize::from(may_count_self && has_own_report && !excluded.contains(&state.node()));
             counter.count_reports(chain, height) + own_count >= state.entered_committee().quorum()
         };
         list_exclusions(recent_announcers).any(|excluded| {

@@ -8,6 +8,7 @@ mod coverage;
 mod entry;
 mod exchange;
 mod settlement;
+mod start_barrier;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use self::entry::Entry;
 use self::exchange::Exchange;
 pub(super) use self::exchange::{ANNOUNCEMENT_INTERVAL, send_announcement};
 use self::settlement::Settlement;
+use self::start_barrier::StartBarrier;
 use super::broadcast::intake::{self, Intake};
 use super::broadcast::own_report::OwnReport;
 use super::broadcast::tally::Tally;
@@ -41,6 +43,7 @@ use crate::types::output::{Outgoing, Output, Phase, SettlementError};
 use crate::types::progress::Progress;
 use crate::types::warning::Warning;
 use crate::wire::PeerMessage;
+use crate::wire::probe::Probe;
 use crate::wire::recovery_message::{RecoveryMessage, Statements};
 
 /// S4, S5: longer than a fetch takes, so that mostly obstructed chains are queried.
@@ -68,13 +71,14 @@ pub(super) struct Recovery {
     announcers: Announcers,
     settlement: Settlement,
     entry: Entry,
+    pub(super) start_barrier: StartBarrier,
     conflict_claims: ConflictClaims,
     /// What each peer has released during its last recovery, or before its absence.
     peer_releases: BTreeMap<NodeId, Arc<ReleaseProof>>,
 }
 
 impl Recovery {
-    pub(super) fn new(nonce: u128) -> Self {
+    pub(super) fn new(nonce: u128, state: &DurableState) -> Self {
         Self {
             nonce,
             mode: Mode::Checking(BTreeSet::new()),
@@ -83,6 +87,7 @@ impl Recovery {
             announcers: Announcers::default(),
             settlement: Settlement::default(),
             entry: Entry::default(),
+            start_barrier: StartBarrier::new(state),
             conflict_claims: ConflictClaims::default(),
             peer_releases: BTreeMap::new(),
         }
@@ -90,6 +95,15 @@ impl Recovery {
 
     pub(super) fn recent_announcers(&self) -> &[NodeId] {
         self.announcers.recent()
+    }
+
+    /// S8: the nonce shows that a response is newer than this process.
+    pub(super) fn handle_probe(&mut self, peer: NodeId, probe: &Probe) {
+        if let Probe::Response { round, delivered, .. } = probe
+            && round.nonce == self.nonce
+        {
+            self.start_barrier.handle_reply(peer, delivered);
+        }
     }
 
     pub(super) fn can_sign(&self) -> bool {
@@ -130,7 +144,7 @@ impl Recovery {
                 let awaited = unsettled.filter(|&chain| state.is_settlement_awaited(chain));
                 let chains = BTreeSet::from_iter(awaited.chain(state.list_unresolved_tips()));
                 match chains.len() + usize::from(is_opening) {
-                    0 => Phase::Active,
+                    0 => self.start_barrier.get_phase(state).unwrap_or(Phase::Active),
                     chain_count => Phase::Settling { chain_count },
                 }
             }

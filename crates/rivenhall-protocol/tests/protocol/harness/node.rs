@@ -203,6 +203,13 @@ impl Node {
     pub(crate) fn restart_replica(&mut self, restart: Restart) {
         self.start_replica(restart);
         self.pass_disk_check();
+        // S8: no peer has delivered anything.
+        let (round, id) = (CheckRound { nonce: self.nonce, index: 0 }, self.id);
+        let delivered = Position::zeroed(self.fixture.committee.size());
+        let response = PeerMessage::Probe(Probe::Response { round, delivered, unix_ms: None });
+        for peer in self.fixture.committee.node_ids().filter(|&peer| peer != id) {
+            self.handle_frame(peer.0, &response);
+        }
     }
 
     /// Restarts from the first `record_count` records. The real peers answer the check.

@@ -1,0 +1,133 @@
+//! B11, S8: subscribers read from memory what q peers have reported, also if the node then crashes.
+
+use crate::harness::*;
+
+/// The messages that the replica newly lets subscribers read from memory.
+fn take_reported(node: &mut Node) -> Vec<String> {
+    let list_ids =
+        |(_, record)| if let Record::Confirmation(ids) = record { ids } else { Vec::new() };
+    let ids = node.replica.poll_reported_records().into_iter().flat_map(list_ids);
+    ids.map(|id| id.to_string()).collect()
+}
+
+fn create_stalled_node(fixture: &Fixture) -> Node {
+    let mut node = Node::new(fixture, 0);
+    node.is_disk_stalled = true;
+    node
+}
+
+#[test]
+fn b11_unsynced_delivery_needs_the_reports_of_q_peers() {
+    for (node_count, quorum) in [(4, 3), (6, 4), (7, 5)] {
+        let fixture = Fixture::with_firms(node_count, 1);
+        let (mut node, chain) = (create_stalled_node(&fixture), fixture.create_chain(1, 1, "a"));
+        node.sent.clear();
+        node.receive_certified_batches(&chain);
+        node.receive_reports(1..quorum, &chain[0]);
+        assert_eq!(take_reported(&mut node), [""; 0]);
+        node.receive_reports([quorum], &chain[0]);
+        assert_eq!(take_reported(&mut node), ["1:1"]);
+        assert_eq!((take_reported(&mut node).len(), node.list_sent_acks().len()), (0, 0));
+    }
+}
+
+#[test]
+fn b11_node_with_an_empty_log_shows_nothing() {
+    let fixture = Fixture::new();
+    let (mut node, chain) = (Node::new(&fixture, 0), fixture.create_chain(1, 1, "a"));
+    let state = DurableState::new(fixture.committee.clone(), node.id);
+    (node.replica, node.is_disk_stalled) =
+        (Replica::new(state, create_key(0), Settings::default(), 0), true);
+    node.receive_certified_batches(&chain);
+    node.receive_reports(1..=3, &chain[0]);
+    assert_eq!(take_reported(&mut node), [""; 0]);
+    node.replica.handle_durable(LogIndex(1));
+    assert_eq!(take_reported(&mut node), ["1:1"]);
+}
+
+#[test]
+fn b11_unsynced_delivery_waits_for_the_reports_of_its_dependency() {
+    let fixture = Fixture::new();
+    let (mut node, first) =
+        (create_stalled_node(&fixture), fixture.create_chain(1, 1, "a").remove(0));
+    let draft = fixture.draft_first(2).add_message(create_message("p", 1, "b"));
+    let second = draft.set_dependency(1, 1).sign();
+    for batch in [&first, &second] {
+        node.receive_certified_batches(std::slice::from_ref(batch));
+    }
+    for (counter, batches) in [(2, &[&first][..]), (3, &[&first, &second])] {
+        (1..3).for_each(|it| {
+            node.receive_frame(it, &fixture.sign_ack(it, counter, batches, batches))
+        });
+    }
+    // A liar can report a batch without its dependency.
+    node.receive_frame(3, &fixture.sign_ack(3, 2, &[&second], &[&second]));
+    assert_eq!(take_reported(&mut node), [""; 0]);
+    node.receive_frame(3, &fixture.sign_ack(3, 3, &[&first, &second], &[&first, &second]));
+    assert_eq!(take_reported(&mut node), ["1:1", "2:1"]);
+}
+
+#[test]
+fn b11_overtaken_node_takes_more_input_up_to_a_limit() {
+    let fixture = Fixture::new();
+    for (reporter_count, expected_mib) in [(2, 32), (3, 256)] {
+        let (mut node, payload) = (create_stalled_node(&fixture), "x".repeat(1 << 20));
+        let (mut draft, mut count) = (fixture.draft_first(1), 0);
+        while !node.replica.is_backlogged() {
+            count += 1;
+            let batch = draft.add_message(create_message("p", count, &payload)).sign();
+            node.receive_certified_batches(std::slice::from_ref(&batch));
+            node.receive_reports(1..=reporter_count, &batch);
+            take_reported(&mut node);
+            assert_eq!(node.replica.is_log_busy(), reporter_count == 2 && count >= 8);
+            draft = fixture.draft_child(&batch);
+        }
+        assert!((expected_mib - 1..=expected_mib).contains(&count), "{count} batches of 1 MiB");
+    }
+}
+
+fn send_reply(node: &mut Node, peer: u16, nonce: u128, height: u64) {
+    let delivered = [0, height, 0, 0].into_iter().map(Height).collect();
+    let round = CheckRound { nonce, index: 0 };
+    node.receive_frame(
+        peer,
+        &PeerMessage::Probe(Probe::Response { round, delivered, unix_ms: None }),
+    );
+}
+
+fn restart_without_replies(fixture: &Fixture) -> Node {
+    let mut node = Node::new(fixture, 0);
+    node.has_scripted_checks = false;
+    node.restore_disk(node.log.records.len(), false);
+    node.pass_disk_check();
+    node
+}
+
+#[test]
+fn s8_node_publishes_only_after_what_its_peers_had_at_its_start() {
+    let fixture = Fixture::new();
+    let (mut node, chain) = (restart_without_replies(&fixture), fixture.create_chain(1, 2, "a"));
+    let (nonce, get_phase) = (node.nonce, |node: &Node| node.replica.phase());
+    // Peer 3 denies the message, and peer 2 has replied only to the previous process.
+    send_reply(&mut node, 3, nonce, 0);
+    send_reply(&mut node, 2, nonce - 1, 0);
+    send_reply(&mut node, 1, nonce, 1);
+    // A later reply does not move the target.
+    send_reply(&mut node, 1, nonce, 2);
+    assert_eq!(get_phase(&node), Phase::CatchingUp { covered_count: 1, required_count: 2 });
+    assert!(node.replica.status_view().find_outage().is_some());
+    node.receive_certified_batches(&chain[..1]);
+    assert_eq!(get_phase(&node), Phase::Active);
+}
+
+#[test]
+fn s8_false_or_lost_delivery_in_a_reply_blocks_no_start() {
+    let fixture = Fixture::new();
+    let mut node = restart_without_replies(&fixture);
+    let nonce = node.nonce;
+    for (peer, height) in [(3, u64::MAX), (1, 0), (2, 1), (2, 0)] {
+        assert_ne!(node.replica.phase(), Phase::Active);
+        send_reply(&mut node, peer, nonce, height);
+    }
+    assert_eq!(node.replica.phase(), Phase::Active);
+}
