@@ -32,6 +32,7 @@ mod repair;
 mod retention;
 mod sending;
 mod sessions;
+mod stalled_disk;
 mod takeovers;
 mod throttling;
 mod tokens;
