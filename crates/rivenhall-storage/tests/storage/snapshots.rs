@@ -93,6 +93,7 @@ fn assert_late_copy_is_linked(cluster: &mut Cluster) {
         assert_eq!(list_originals(cluster, node), [(create_id(0, 1), 2)], "node {node}");
     }
     cluster.is_dropping_probes = false;
+    run_for(cluster, 2); // S8: a restarted node publishes only after a probe.
 }
 
 #[test]
@@ -335,6 +336,7 @@ fn d3_outline_files_are_deleted_after_the_cut() {
     // A lost base must not keep them either.
     cluster.nodes[BROKER.index()].file_system.remove_file("base").unwrap();
     cluster.reconnect_node();
+    cluster.is_dropping_probes = false;
     let settings = Settings { is_rejoining: true, ..Settings::default() };
     cluster.restart_node(SIBLING, cluster.nodes[SIBLING.index()].file_system.clone(), settings);
     run_for(&mut cluster, 10);
@@ -363,6 +365,7 @@ fn d3_unreadable_outline_files_are_deleted_after_the_cut() {
     assert_eq!(count_remaining(), names.len());
 
     cluster.reconnect_node();
+    cluster.is_dropping_probes = false;
     let settings = Settings { is_rejoining: true, ..Settings::default() };
     cluster.restart_node(SIBLING, cluster.nodes[SIBLING.index()].file_system.clone(), settings);
     run_for(&mut cluster, 10);
