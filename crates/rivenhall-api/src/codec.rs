@@ -6,8 +6,7 @@ use std::marker::PhantomData;
 use bytes::{Buf, Bytes};
 use prost::Message;
 use tonic::Status;
-use tonic::codec::{Codec, DecodeBuf, Decoder};
-use tonic_prost::ProstEncoder;
+use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 
 use crate::proto;
 
@@ -142,15 +141,27 @@ pub(crate) struct BoundedCodec<Sent, Received>(PhantomData<(Sent, Received)>);
 impl<Sent: Message + 'static, Received: BoundedMessage> Codec for BoundedCodec<Sent, Received> {
     type Encode = Sent;
     type Decode = Received;
-    type Encoder = ProstEncoder<Sent>;
+    type Encoder = Self;
     type Decoder = Self;
 
     fn encoder(&mut self) -> Self::Encoder {
-        ProstEncoder::default()
+        Self(PhantomData)
     }
 
     fn decoder(&mut self) -> Self {
         Self(PhantomData)
+    }
+}
+
+impl<Sent: Message, Received> Encoder for BoundedCodec<Sent, Received> {
+    type Item = Sent;
+    type Error = Status;
+
+    fn encode(&mut self, message: Sent, buffer: &mut EncodeBuf<'_>) -> Result<(), Status> {
+        // A buffer that grew in steps would copy each payload twice.
+        buffer.reserve(message.encoded_len());
+        message.encode_raw(buffer);
+        Ok(())
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use h2::{FlowControl, RecvStream};
-use rivenhall_api::{BoundedMessage, STREAM_WINDOW_BYTES};
+use rivenhall_api::{BoundedMessage, MAX_HTTP2_FRAME_BYTES, STREAM_WINDOW_BYTES};
 use tokio::sync::mpsc;
 use tonic::Status;
 
@@ -21,6 +21,8 @@ const REQUEST_OVERHEAD_BYTES: usize = 128;
 /// A larger request returns the rest of its credit on arrival, or it could never complete.
 const MAX_WITHHELD_BYTES: usize = STREAM_WINDOW_BYTES as usize / 2;
 
+const MIN_SHARED_BYTES: usize = MAX_HTTP2_FRAME_BYTES as usize / 2;
+
 pub(super) struct EncodedRequest {
     /// Includes the prefix.
     pub(super) frame: Bytes,
@@ -30,6 +32,10 @@ pub(super) struct EncodedRequest {
 }
 
 impl EncodedRequest {
+    fn new(frame: Bytes, _charge: Charge) -> Self {
+        Self { message: frame.slice(PREFIX_BYTES..), frame, _charge }
+    }
+
     pub(super) fn decode<M: BoundedMessage>(&self) -> Result<M, Status> {
         M::decode_bounded(self.message.clone())
     }
@@ -108,17 +114,15 @@ impl FrameReader {
         if !self.fill_chunk().await? {
             return Ok(None);
         }
+        if let Some(request) = self.split_large_request()? {
+            return Ok(Some(request));
+        }
         let mut frame = Vec::new();
         while frame.len() < PREFIX_BYTES {
             self.read_bytes(&mut frame, PREFIX_BYTES).await?;
         }
         let size_bytes = PREFIX_BYTES + self.parse_prefix(&frame)?;
-        let _charge =
-            self.account.try_charge(size_bytes + REQUEST_OVERHEAD_BYTES).ok_or_else(|| {
-                Status::resource_exhausted(
-                    "the node is overloaded: this client has too many unread requests",
-                )
-            })?;
+        let charge = self.charge_request(size_bytes)?;
         frame.reserve_exact(size_bytes - PREFIX_BYTES);
         let credited_bytes = size_bytes.saturating_sub(MAX_WITHHELD_BYTES);
         while frame.len() < PREFIX_BYTES + credited_bytes {
@@ -128,8 +132,27 @@ impl FrameReader {
         while frame.len() < size_bytes {
             self.read_bytes(&mut frame, size_bytes).await?;
         }
-        let frame = Bytes::from(frame);
-        Ok(Some(EncodedRequest { message: frame.slice(PREFIX_BYTES..), frame, _charge }))
+        Ok(Some(EncodedRequest::new(frame.into(), charge)))
+    }
+
+    /// Takes a request that is a whole DATA frame of the largest kind, without copying it.
+    fn split_large_request(&mut self) -> Result<Option<EncodedRequest>, Status> {
+        if self.chunk.len() < MIN_SHARED_BYTES
+            || PREFIX_BYTES + self.parse_prefix(&self.chunk)? != self.chunk.len()
+        {
+            return Ok(None);
+        }
+        // It keeps the connection's read buffer allocated.
+        let charge = self.charge_request(MAX_HTTP2_FRAME_BYTES as usize)?;
+        Ok(Some(EncodedRequest::new(std::mem::take(&mut self.chunk), charge)))
+    }
+
+    fn charge_request(&self, size_bytes: usize) -> Result<Charge, Status> {
+        self.account.try_charge(size_bytes + REQUEST_OVERHEAD_BYTES).ok_or_else(|| {
+            Status::resource_exhausted(
+                "the node is overloaded: this client has too many unread requests",
+            )
+        })
     }
 
     fn parse_prefix(&self, mut prefix: &[u8]) -> Result<usize, Status> {
