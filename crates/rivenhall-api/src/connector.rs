@@ -18,7 +18,7 @@ use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Request, Status};
 
-use crate::input_monitor::{InputMonitor, KEEPALIVE_INTERVAL};
+use crate::input_monitor::InputMonitor;
 use crate::monitored_channel::MonitoredChannel;
 use crate::node_dialer::{NodeAlert, NodeDialer};
 use crate::proto::broadcast_service_client::BroadcastServiceClient;
@@ -179,6 +179,7 @@ impl Connector {
         endpoint: &NodeEndpoint,
     ) -> Result<MonitoredChannel, ConnectError> {
         let monitor = InputMonitor::new(PROBE_BYTES_PER_NODE * self.committee.size() as u64);
+        let monitor = if self.endpoints().len() == 1 { monitor.for_single_node() } else { monitor };
         let arguments = (self.clone(), endpoint.clone(), monitor.clone());
         let connector = tower::service_fn(move |_| {
             let (connector, endpoint, monitor) = arguments.clone();
@@ -195,7 +196,7 @@ impl Connector {
             .initial_stream_window_size(RESPONSE_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_frame_size(transport::MAX_HTTP2_FRAME_BYTES)
-            .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
+            .http2_keep_alive_interval(monitor.keepalive_interval)
             .keep_alive_timeout(PING_TIMEOUT)
             .keep_alive_while_idle(true)
             .connect_with_connector(connector)

@@ -20,9 +20,13 @@ const KEEPALIVE_BYTES_PER_SECOND: u64 = 64;
 const NOTIFICATION_INTERVAL: Duration = Duration::from_millis(200);
 
 /// How long a client's connection may be silent before it is probed with a PING.
-pub(crate) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Detects a paused or unreachable node within 4 s, and still tolerates three TCP retransmissions.
+/// The same if the profile has one node. No failover depends on it then, and the PINGs of the clients
+/// that have reconnected to a slow node would leave it no time for the handshakes of the others.
+const SINGLE_NODE_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(4);
+
+/// Detects a paused or unreachable node within four intervals, and still tolerates three TCP retransmissions.
 const MAX_SILENT_INTERVALS: u32 = 4;
 
 /// Clones observe the same connection.
@@ -31,6 +35,7 @@ pub struct InputMonitor {
     state: Arc<Mutex<InputState>>,
     transfer_notify: Arc<Notify>,
     min_transfer_bytes: u64,
+    pub(crate) keepalive_interval: Duration,
 }
 
 /// The input of a connection up to some time.
@@ -54,7 +59,12 @@ impl InputMonitor {
             state: Mutex::new(InputState { last_input: sample, last_notification: sample }).into(),
             transfer_notify: Arc::default(),
             min_transfer_bytes: MIN_TRANSFER_BYTES + probe_bytes,
+            keepalive_interval: KEEPALIVE_INTERVAL,
         }
+    }
+
+    pub(crate) fn for_single_node(self) -> Self {
+        Self { keepalive_interval: SINGLE_NODE_KEEPALIVE_INTERVAL, ..self }
     }
 
     pub(crate) fn record_input(&self, size_bytes: usize) {
@@ -132,11 +142,11 @@ impl SilenceTimer {
             if input_time > self.silent_since {
                 (self.silent_since, self.interval_count, start) = (input_time, 0, input_time);
             } else if self.interval_count >= MAX_SILENT_INTERVALS {
-                let duration = KEEPALIVE_INTERVAL * MAX_SILENT_INTERVALS;
+                let duration = monitor.keepalive_interval * MAX_SILENT_INTERVALS;
                 let message = format!("the node has sent nothing for {duration:?}");
                 return Err(io::Error::new(io::ErrorKind::TimedOut, message));
             }
-            self.timer.as_mut().reset(start + KEEPALIVE_INTERVAL);
+            self.timer.as_mut().reset(start + monitor.keepalive_interval);
         }
         Ok(())
     }
