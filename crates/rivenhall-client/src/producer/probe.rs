@@ -29,7 +29,7 @@ const PROBE_TIMEOUT_DIVISOR: u32 = 6;
 /// A node that is behind confirms in bursts, so one probe without progress proves nothing.
 const MAX_UNCHANGED_PROBES: u32 = 2;
 
-/// A silent node that is found to be busy is examined again after this many probe timeouts.
+/// A silent node that has been busy counts as paused after this many probe timeouts without a message.
 const BUSY_RECHECK_FACTOR: u32 = 2;
 
 /// How long a producer waits in a queue, relative to its failover timeout.
@@ -108,17 +108,18 @@ impl NodeProbe<'_> {
             Some(Arc::new(request_availability(self.client.clone()).await.ok()?.into_inner()))
         };
         let wait_for_failure = async {
+            let mut period = probe_timeout / 2;
             loop {
                 let check = async {
                     self.input.wait_for_stall(probe_timeout / 2).await;
-                    let check = self.check_busy(probe_timeout / 2);
+                    let check = self.check_busy(period);
                     self.connection.is_busy.get_result(probe_timeout, check).await
                 };
                 if !tokio::join!(check, self.input.wait_for_stall(probe_timeout)).0 {
                     return self.find_sibling(probe_timeout).await;
                 }
                 *self.queue_time.lock() = queue_deadline.min(Instant::now());
-                sleep(probe_timeout.saturating_mul(BUSY_RECHECK_FACTOR)).await;
+                period = probe_timeout.saturating_mul(BUSY_RECHECK_FACTOR);
             }
         };
         tokio::select! {
@@ -142,7 +143,7 @@ impl NodeProbe<'_> {
                     < self.get_node_sequence(&*selector.poll_availability(period / 4).await?),
             )
         };
-        let link = timeout(2 * period, client.connector.is_reachable(self.endpoint));
+        let link = timeout(period.saturating_mul(2), client.connector.is_reachable(self.endpoint));
         // Either failure decides at once.
         let checks = try_join(
             link.map(|it| it.ok().filter(|&it| it).ok_or(())),
