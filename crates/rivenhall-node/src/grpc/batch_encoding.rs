@@ -72,7 +72,7 @@ impl SelectedMessages {
             return false;
         }
         self.max_size_bytes = size.total_bytes;
-        let offset = self.get_offset(&message);
+        let offset = get_offset(&self.batch, &message);
         if starts_run {
             self.runs.push(Run { indexes: index..index, offsets: offset..offset });
         }
@@ -86,7 +86,7 @@ impl SelectedMessages {
         let Some(first) = self.batch.raw_messages().next() else { return false };
         let indexes = 0..self.batch.header().message_count as usize;
         // B3: no byte follows the last message.
-        let offsets = self.get_offset(&first)..self.batch.body().len();
+        let offsets = get_offset(&self.batch, &first)..self.batch.body().len();
         let size_bytes =
             RUN_ENVELOPE_BYTES + offsets.len() + self.format.count_fingerprint_bytes(indexes.len());
         let is_selected = self.format.is_stored && size_bytes <= max_bytes;
@@ -100,15 +100,16 @@ impl SelectedMessages {
         self.batch.header().first_sequence.0 + index as u64
     }
 
-    fn get_offset(&self, message: &RawMessage) -> usize {
-        message.encoding.as_ptr().addr() - self.batch.body().as_ptr().addr()
-    }
-
     /// Each with its index in the batch.
     fn iterate_messages(&self, run: &Run) -> impl Iterator<Item = (usize, RawMessage<'_>)> {
         let mut input = &self.batch.body()[run.offsets.clone()];
         run.indexes.clone().zip(std::iter::from_fn(move || RawMessage::split_off(&mut input)))
     }
+}
+
+/// Where `message` starts in the body of `batch`.
+pub(super) fn get_offset(batch: &StoredBatch, message: &RawMessage) -> usize {
+    message.encoding.as_ptr().addr() - batch.body().as_ptr().addr()
 }
 
 pub(super) struct SelectedBatch<'a> {

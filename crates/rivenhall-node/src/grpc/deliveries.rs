@@ -10,7 +10,7 @@ use rivenhall_protocol::{
 };
 use rivenhall_storage::DeliveredBatch;
 
-use super::batch_encoding::{Format, SelectedBatch, SelectedMessages};
+use super::batch_encoding::{Format, SelectedBatch, SelectedMessages, get_offset};
 use super::frame::Frame;
 use super::protobuf::{ByteCount, Output};
 
@@ -41,6 +41,13 @@ pub(super) fn decode_subject<'a>(message: &RawMessage<'a>) -> &'a str {
     str::from_utf8(message.subject).expect("the batch was verified")
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct MessagePosition {
+    pub(super) index: usize,
+    /// In the batch's body.
+    pub(super) offset: usize,
+}
+
 pub(super) struct ResponseBuilder<'a> {
     view: &'a View,
     batches: Vec<SelectedBatch<'a>>,
@@ -69,6 +76,15 @@ impl<'a> ResponseBuilder<'a> {
 
     /// A [`BatchVisitor`](rivenhall_storage::BatchVisitor) that takes as much of `delivered` as fits.
     pub(super) fn append_batch(&mut self, delivered: DeliveredBatch) -> ControlFlow<Sequence> {
+        self.append_batch_from(delivered, None)
+    }
+
+    /// The messages before `start` are not even parsed.
+    pub(super) fn append_batch_from(
+        &mut self,
+        delivered: DeliveredBatch,
+        start: Option<MessagePosition>,
+    ) -> ControlFlow<Sequence> {
         let header = delivered.batch.header();
         self.reserve_envelope(header.sender);
         let mut selected = SelectedMessages::new(delivered.batch.clone(), self.view.format);
@@ -77,7 +93,7 @@ impl<'a> ResponseBuilder<'a> {
             && delivered.visible.first() == Some(&(0..header.message_count as usize));
         if is_all_visible && selected.try_push_all(self.free_bytes) {
             self.has_message = true;
-        } else if let Some(index) = self.select_messages(&delivered, &mut selected) {
+        } else if let Some(index) = self.select_messages(&delivered, start, &mut selected) {
             last_sequence = Sequence(header.first_sequence.0 + index as u64 - 1);
             self.is_truncated = true;
         }
@@ -95,9 +111,17 @@ impl<'a> ResponseBuilder<'a> {
     fn select_messages(
         &mut self,
         delivered: &DeliveredBatch,
+        start: Option<MessagePosition>,
         selected: &mut SelectedMessages,
     ) -> Option<usize> {
-        for (index, message) in delivered.visible_messages() {
+        let start = start.or_else(|| {
+            let first = delivered.batch.raw_messages().next()?;
+            Some(MessagePosition { index: 0, offset: get_offset(&delivered.batch, &first) })
+        })?;
+        let mut input = &delivered.batch.body()[start.offset..];
+        let messages = (start.index..delivered.visible.last()?.end)
+            .zip(std::iter::from_fn(|| RawMessage::split_off(&mut input)));
+        for (index, message) in messages.filter(|&(index, _)| delivered.is_visible(index)) {
             if self.compared_bytes >= MAX_COMPARED_BYTES {
                 return Some(index);
             }

@@ -16,7 +16,7 @@ use tokio::time::{Interval, MissedTickBehavior, interval, sleep};
 use super::TARGET_RESPONSE_BYTES;
 use super::deliveries::{ResponseBuilder, View};
 use super::matcher::{EntryId, Matcher, ScanId};
-use super::reads::start_read_timer;
+use super::reads::{Read, start_read_timer};
 use crate::supervisor::Supervisor;
 
 /// This many subscriptions advance their cursors per interval: each of 2,000 once in 4 s.
@@ -28,6 +28,9 @@ const SCAN_START_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A scan yields its thread at the first end of a batch after this time.
 const MAX_SCAN_TURN: Duration = Duration::from_millis(1);
+
+/// With fewer, thousands of subscriptions that take turns would read slower than the log grows.
+const MAX_READ_AHEAD_MATCHES: usize = 8;
 
 /// Of all scans together.
 const MAX_DISK_READS: usize = 2;
@@ -184,6 +187,27 @@ impl Registration {
 
     pub(super) fn is_scan_slow(&self) -> bool {
         self.dispatcher.matcher.lock().is_scan_slow(self.id)
+    }
+
+    /// Returns the read that loads the batches of the next matches, also for other subscriptions.
+    pub(super) fn create_match_read(&self) -> Option<impl Read<()> + use<>> {
+        let dispatcher = self.dispatcher.clone();
+        let batches = dispatcher.matcher.lock().list_next_batches(self.id, MAX_READ_AHEAD_MATCHES);
+        (!batches.is_empty()).then_some(move |_: &StoreReader| {
+            let mut size_bytes = 0;
+            for batch in batches.iter().filter(|batch| !batch.has_body()) {
+                // The subscription's own read uses the archive, or reports the error.
+                let Ok(body) = dispatcher.store.load_delivered_batch(batch.delivery.clone()) else {
+                    break;
+                };
+                size_bytes += body.body().len();
+                dispatcher.matcher.lock().retain_body(batch, body);
+                if size_bytes >= TARGET_RESPONSE_BYTES {
+                    break;
+                }
+            }
+            Ok(())
+        })
     }
 
     pub(super) async fn wait_for_change(&self) {

@@ -4,14 +4,15 @@
 //! its cursor, and scans that meet are merged, so current subscriptions share a single one.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
 use rivenhall_protocol::{ClientId, Cursor, Delivery, LogIndex, MessageId};
-use rivenhall_storage::{DeliveredBatch, Subscription};
+use rivenhall_storage::{DeliveredBatch, StoredBatch, Subscription};
 use tokio::sync::Notify;
 
-use super::deliveries::{ResponseBuilder, View, decode_subject};
+use super::batch_encoding::get_offset;
+use super::deliveries::{MessagePosition, ResponseBuilder, View, decode_subject};
 use super::pattern_index::{PatternIndex, ShapeCounts};
 
 /// A subscription with more unread matches loses its entry, and reads the log by itself.
@@ -22,6 +23,11 @@ const MAX_SCAN_DISTANCE: u64 = 500_000;
 /// The same in bytes of the log, for large messages.
 const MAX_SCAN_DISTANCE_BYTES: u64 = 128 << 20;
 
+/// Half of the store's default cache of the newest batches.
+const MAX_RETAINED_BYTES: usize = 64 << 20;
+/// A header and the bookkeeping.
+const RETAINED_OVERHEAD_BYTES: usize = 4 << 10;
+
 pub(super) type ScanId = u64;
 pub(super) type EntryId = u64;
 
@@ -30,6 +36,7 @@ pub(super) struct Matcher {
     scans: BTreeMap<ScanId, Scan>,
     entries: BTreeMap<EntryId, Entry>,
     client_shapes: BTreeMap<ClientId, ShapeCounts>,
+    retained_batches: RetainedBatches,
     next_id: u64,
     /// The next `stale_count` entries below this ID, cyclically, have not been told of progress.
     progress_id: EntryId,
@@ -64,15 +71,50 @@ struct Entry {
 
 struct Match {
     batch: Arc<MatchedBatch>,
-    /// From the index of the first matching message to that of the last.
-    messages: Range<usize>,
+    /// The first matching message.
+    start: MessagePosition,
+    /// The index after the last one.
+    end_index: usize,
 }
 
-/// It holds no body, so a stalled subscription retains little memory.
-struct MatchedBatch {
+/// It holds a body only while that is one of the `retained_batches`, so a stalled subscription
+/// retains little memory.
+pub(super) struct MatchedBatch {
     start: Position,
-    delivery: Arc<Delivery>,
+    pub(super) delivery: Arc<Delivery>,
     last_id: MessageId,
+    body: Mutex<Option<StoredBatch>>,
+}
+
+/// The bodies that were last read from the log, so that one read serves all matching subscriptions.
+#[derive(Default)]
+struct RetainedBatches {
+    /// Oldest first, each with its size.
+    queue: VecDeque<(Weak<MatchedBatch>, usize)>,
+    size_bytes: usize,
+}
+
+impl MatchedBatch {
+    pub(super) fn has_body(&self) -> bool {
+        self.body.lock().is_some()
+    }
+}
+
+impl RetainedBatches {
+    fn retain_body(&mut self, batch: &Arc<MatchedBatch>, body: StoredBatch) {
+        let size_bytes = RETAINED_OVERHEAD_BYTES + body.body().len();
+        if matches!(body, StoredBatch::Cached(_)) || batch.body.lock().replace(body).is_some() {
+            return;
+        }
+        self.queue.push_back((Arc::downgrade(batch), size_bytes));
+        self.size_bytes += size_bytes;
+        while let Some((oldest, size_bytes)) =
+            self.queue.pop_front_if(|_| self.size_bytes > MAX_RETAINED_BYTES)
+        {
+            self.size_bytes -= size_bytes;
+            oldest.upgrade().inspect(|it| *it.body.lock() = None);
+        }
+    }
 }
 
 impl Matcher {
@@ -171,22 +213,47 @@ impl Matcher {
         end.index = delivered.index;
         let (mut batch, mut overflowed_ids) = (None, Vec::new());
         // D3: a copy that the scan hides is shown to a subscription that ends before the original.
-        let subjects = delivered.batch.raw_messages().map(|message| decode_subject(&message));
+        let mut offsets = Vec::with_capacity(delivered.batch.header().message_count as usize);
+        let subjects = delivered.batch.raw_messages().map(|message| {
+            offsets.push(get_offset(&delivered.batch, &message));
+            decode_subject(&message)
+        });
         for (id, messages) in patterns.find_matches(subjects) {
             let batch = batch.get_or_insert_with(|| {
                 let (delivery, last_id) = (delivered.delivery.clone(), delivered.last_id());
-                Arc::new(MatchedBatch { start: end.clone(), delivery, last_id })
+                Arc::new(MatchedBatch {
+                    start: end.clone(),
+                    delivery,
+                    last_id,
+                    body: Mutex::default(),
+                })
             });
             let entry = self.entries.get_mut(&id).expect("the index has only entries");
-            entry.matches.push_back(Match { batch: batch.clone(), messages });
+            let start = MessagePosition { index: messages.start, offset: offsets[messages.start] };
+            entry.matches.push_back(Match { batch: batch.clone(), start, end_index: messages.end });
             entry.notify.notify_one();
             if entry.matches.len() > MAX_UNREAD_MATCHES {
                 overflowed_ids.push(id);
             }
         }
         end.cursor.advance(delivered.last_id());
+        batch.inspect(|batch| self.retain_body(batch, delivered.batch.clone()));
         overflowed_ids.into_iter().for_each(|id| self.remove_entry(id));
         self.stale_count = self.entries.len();
+    }
+
+    pub(super) fn retain_body(&mut self, batch: &Arc<MatchedBatch>, body: StoredBatch) {
+        self.retained_batches.retain_body(batch, body);
+    }
+
+    /// The batches of the entry's next `max_count` matches.
+    pub(super) fn list_next_batches(
+        &self,
+        id: EntryId,
+        max_count: usize,
+    ) -> Vec<Arc<MatchedBatch>> {
+        let matches = self.entries.get(&id).into_iter().flat_map(|entry| &entry.matches);
+        matches.take(max_count).map(|it| it.batch.clone()).collect()
     }
 
     /// Returns whether there was one. The order is descending, so that new entries delay no old one.
@@ -225,11 +292,13 @@ impl Matcher {
         let Some(entry) = self.entries.get_mut(&id).filter(|_| subscription.is_in_log()) else {
             return;
         };
-        while let Some(Match { batch, messages }) = entry.matches.front() {
-            let MatchedBatch { start, delivery, last_id } = &**batch;
+        while let Some(Match { batch, start: first, end_index }) = entry.matches.front() {
+            let MatchedBatch { start, delivery, last_id, body } = &**batch;
             subscription.skip_to(&start.cursor, |id| builder.append_progress(id));
-            subscription.visit_cached_delivery(start.index, delivery, &mut |delivered| {
-                builder.append_batch(DeliveredBatch::restrict_to(delivered, messages))
+            let body = body.lock().clone();
+            subscription.visit_cached_delivery(start.index, delivery, body, &mut |delivered| {
+                let delivered = DeliveredBatch::restrict_to(delivered, &(first.index..*end_index));
+                builder.append_batch_from(delivered, Some(*first))
             });
             if !subscription.cursor().covers(*last_id) || builder.is_full() {
                 return;

@@ -205,6 +205,15 @@ impl SubscribeStream {
         if self.send_cached_batches(&response, responses, max_bytes).await {
             return Ok(());
         }
+        let registration = self.registration.as_ref().filter(|_| self.subscription.is_some());
+        if let Some(read) = registration.and_then(Registration::create_match_read) {
+            let is_slow = start_read_timer();
+            read_filtered(&self.service, responses, true, read).await?;
+            self.was_read_slow = is_slow();
+            if self.send_cached_batches(&response, responses, max_bytes).await {
+                return Ok(());
+            }
+        }
         let (cursor, mut opened) = (self.cursor.clone(), self.subscription.take());
         let (view, until) = (self.view.clone(), self.until.clone());
         // The next match may be far ahead of the one that is not in memory.

@@ -27,6 +27,11 @@ pub(crate) struct StoredDelivery<'a> {
 }
 
 impl StoreReader {
+    /// Reads the batch of `delivery`, which must be from the log.
+    pub fn load_delivered_batch(&self, delivery: Arc<Delivery>) -> Result<StoredBatch> {
+        self.open_delivery(delivery).load_stored_batch()
+    }
+
     /// `delivery` must be from the log.
     pub(crate) fn open_delivery(&self, delivery: Arc<Delivery>) -> StoredDelivery<'_> {
         self.open_delivery_in(None, delivery)

@@ -39,6 +39,8 @@ pub struct Subscription {
     pub(super) passed_heights: Position,
     /// The chunk of a replay has no delivery to show before this index.
     next_index: LogIndex,
+    /// Set during [`Self::visit_cached_delivery`].
+    supplied_batch: Option<StoredBatch>,
     /// By chain, the ascending and disjoint sequence ranges of the messages of which the cursor
     /// covers another copy.
     seen_originals: BTreeMap<NodeId, Vec<Range<u64>>>,
@@ -125,6 +127,7 @@ impl StoreReader {
             source: Source::Unknown,
             passed_heights: Position::default(),
             next_index: LogIndex(0),
+            supplied_batch: None,
             seen_originals: BTreeMap::new(),
             foreign_links: Vec::new(),
             unlinked_chains: BTreeSet::new(),
@@ -315,14 +318,18 @@ impl Subscription {
     }
 
     /// Like [`Self::visit_cached_batches`] for only the delivery at `index`, which must be the next.
+    /// Its batch need not be in the cache if the caller passes it as `batch`.
     pub fn visit_cached_delivery(
         &mut self,
         index: LogIndex,
         delivery: &Arc<Delivery>,
+        batch: Option<StoredBatch>,
         visit: &mut impl BatchVisitor,
     ) {
         let entries = [IndexedDelivery { index, delivery: delivery.clone() }];
+        self.supplied_batch = batch;
         let _ = self.read_deliveries(entries.iter(), Tier::Cache, visit);
+        self.supplied_batch = None;
     }
 
     /// Returns false if the node has not delivered everything that the cursor covers.
@@ -527,6 +534,7 @@ impl Subscription {
         let batch = match tier {
             Tier::Cache => match reader.get_cached_batch(delivery.batch) {
                 Some(batch) => StoredBatch::Cached(batch),
+                None if let Some(batch) = &self.supplied_batch => batch.clone(),
                 None => return Ok(false),
             },
             Tier::Log => reader.open_delivery(delivery.clone()).load_stored_batch()?,

@@ -95,6 +95,7 @@ fn d5_batch_is_withheld_exactly_if_a_reader_has_omitted_a_previous_number() {
                 subscription.visit_cached_delivery(
                     index,
                     &Arc::new(next),
+                    None,
                     &mut |_: DeliveredBatch| {
                         is_shown = true;
                         ControlFlow::Continue(())
