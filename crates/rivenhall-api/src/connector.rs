@@ -168,6 +168,11 @@ impl Connector {
         self.dialer.is_reachable(endpoint).await
     }
 
+    /// Tells a node with a long queue of handshakes from a paused one. The caller sets the timeout.
+    pub async fn is_running(&self, endpoint: &NodeEndpoint) -> bool {
+        self.dialer.is_running(endpoint).await.unwrap_or(false)
+    }
+
     /// After calls that began at `start_time` have timed out, returns whether a slow lookup of a host
     /// name may be the cause. If so, that lookup has ended.
     pub async fn wait_for_slow_lookup(&self, start_time: Instant) -> bool {

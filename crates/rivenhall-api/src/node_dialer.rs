@@ -11,10 +11,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rivenhall_protocol::NodeId;
 use rustls::ClientConfig;
-use tokio::io::AsyncBufReadExt;
-use tokio::net::{UnixStream, lookup_host};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpStream, UnixStream, lookup_host};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
+use tokio_util::either::Either;
 
 use crate::cleartext::{CLEARTEXT_PROTOCOL, ClientStream, request_cleartext};
 use crate::{
@@ -99,8 +100,17 @@ impl NodeDialer {
 
     /// Whether the node's kernel accepts a connection, which it does however busy the node is.
     pub(crate) async fn is_reachable(&self, endpoint: &NodeEndpoint) -> bool {
-        endpoint.get_socket_path().is_some()
-            || tokio::net::TcpStream::connect(&endpoint.address).await.is_ok()
+        endpoint.get_socket_path().is_some() || TcpStream::connect(&endpoint.address).await.is_ok()
+    }
+
+    /// Whether the node's process closes an empty connection, which it does ahead of its handshakes.
+    pub(crate) async fn is_running(&self, endpoint: &NodeEndpoint) -> io::Result<bool> {
+        let mut socket = match endpoint.get_socket_path() {
+            Some(path) => Either::Left(UnixStream::connect(path).await?),
+            None => Either::Right(TcpStream::connect(&endpoint.address).await?),
+        };
+        socket.shutdown().await?;
+        Ok(socket.read(&mut [0]).await? == 0)
     }
 
     /// The resolver has its own timeouts.

@@ -1,13 +1,16 @@
 //! Chooses which of the profile's nodes gets a call, and for how long.
 
+use std::future::ready;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rivenhall_api::{GrpcClient, InputMonitor, NodeEndpoint};
 use rivenhall_protocol::{InvalidInput, NodeId};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use tonic::{Response, Status};
 
 use crate::client::request_availability;
@@ -50,6 +53,8 @@ struct NodeState {
     retry_time: Instant,
     /// Whether the last call failed with an error that `ConnectError::is_unauthenticated`.
     was_unauthenticated: bool,
+    /// Whether a call has timed out before its handshake ended, since the last handshake that did.
+    has_slow_handshake: bool,
 }
 
 impl NodeSelector {
@@ -68,6 +73,7 @@ impl NodeSelector {
             max_call_timeout: CALL_TIMEOUT,
             retry_time: Instant::now(),
             was_unauthenticated: false,
+            has_slow_handshake: false,
         };
         let mut selector = Self {
             active_input: Mutex::new(InputMonitor::new(0)).into(),
@@ -161,6 +167,16 @@ impl NodeSelector {
         }
     }
 
+    /// Whether a node is running, and only has too many handshakes ahead of this client's.
+    pub(crate) async fn is_handshake_queued(&self, probe_timeout: Duration) -> bool {
+        let connector = &self.pool.connector;
+        let slow_nodes =
+            connector.endpoints().iter().zip(&self.nodes).filter(|it| it.1.has_slow_handshake);
+        let probes = FuturesUnordered::from_iter(slow_nodes.map(|it| connector.is_running(it.0)));
+        let probe_timeout = probe_timeout.clamp(MIN_CALL_TIMEOUT, CALL_TIMEOUT);
+        timeout(probe_timeout, probes.any(ready)).await == Ok(true)
+    }
+
     /// Calls each node at most once, from the selected one on, until a call succeeds.
     pub(crate) async fn call_any_node<
         T,
@@ -243,6 +259,8 @@ impl NodeSelector {
         let create_timeout_error = || Error::new_unresponsive(endpoint, call_timeout);
         let attempt = lazy_connection.connect();
         let result = timeout_at(call_deadline, attempt.clone()).await;
+        node.has_slow_handshake =
+            result.as_ref().map_or(true, |it| it.is_err() && node.has_slow_handshake);
         node.was_unauthenticated = matches!(&result, Ok(Err(error)) if error.is_unauthenticated());
         let connection =
             result.map_err(|_| create_timeout_error())?.map_err(Error::from_connect_error)?;
@@ -283,7 +301,7 @@ pub(crate) fn compute_deadline(start: Instant, timeout: Duration) -> Instant {
 
 #[cfg(test)]
 mod tests {
-    use std::future::{pending, ready};
+    use std::future::pending;
 
     use rivenhall_node::testing::{Cluster, wait_until};
 

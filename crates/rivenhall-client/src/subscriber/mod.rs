@@ -43,7 +43,7 @@ pub struct SubscribeOptions {
     /// it a hash of each payload. It slows a replay from disk (`journal/client-data-path.md`).
     pub request_fingerprints: bool,
     /// How long the subscriber tries while no node accepts the subscription. `Duration::MAX` never
-    /// gives up.
+    /// gives up. It starts again, up to three times, for a node that has a queue of TLS handshakes.
     /// The default is 30 s.
     pub timeout: Duration,
     /// How long a node may be not ready, or behind the cursor, before another one is tried.

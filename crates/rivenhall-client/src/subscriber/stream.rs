@@ -31,6 +31,9 @@ const MAX_STALL_FACTOR: u32 = 64;
 /// A sibling's status does not show whether its archive responds.
 const FAILOVER_RETRY_DELAY: Duration = Duration::from_secs(30);
 
+/// For a node with a queue of handshakes. It is a limit because a proxy can look like such a node.
+const MAX_TIMEOUT_EXTENSIONS: u32 = 3;
+
 /// Between two attempts to start at the node with the longest history.
 const START_RETRY_DELAY: Duration = Duration::from_millis(250);
 
@@ -153,12 +156,22 @@ impl SubscriptionStream {
     /// With `from_earliest`, a failover is accepted only if no reachable node retains more.
     async fn open_on_any_node<F: Future<Output = Result<Response<OpenStream>, Status>>>(
         &mut self,
-        deadline: Instant,
+        mut deadline: Instant,
         call: impl Fn(GrpcClient) -> F,
     ) -> Result<OpenStream, Error> {
+        let (timeout, mut extension_count) = (self.options.timeout, 0);
         loop {
             let first_node = self.selector.endpoint().node;
-            let stream = self.selector.call_until(deadline, &call).await?;
+            let result = self.selector.call_until(deadline, &call).await;
+            if result.as_ref().is_err_and(Error::is_temporary)
+                && extension_count < MAX_TIMEOUT_EXTENSIONS
+                && self.selector.is_handshake_queued(timeout / 10).await
+            {
+                (deadline, extension_count) =
+                    (compute_deadline(Instant::now(), timeout), extension_count + 1);
+                continue;
+            }
+            let stream = result?;
             let node = self.selector.endpoint().node;
             if self.options.from_earliest && node != first_node {
                 self.select_longest_history().await?;

@@ -124,3 +124,34 @@ async fn thousands_of_open_producers_share_a_few_connections() {
     assert_eq!(std::collections::BTreeSet::from_iter(ids), (1..=20_000).collect());
     assert_eq!(proxy.connection_count.load(SeqCst), 4);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn subscriber_outlasts_its_timeout_only_while_the_node_closes_empty_connections() {
+    let cluster = Cluster::start().await;
+    let producer = connect_to_firm(&cluster).await.create_producer(create_options(1)).unwrap();
+    let id = expect_receipt(producer.publish(create_order(1)).await).await.id;
+    let (listener, target) =
+        (TcpListener::bind("127.0.0.1:0").await.unwrap(), get_address(&cluster, 0));
+    let client = connect_to_addresses(&cluster, &[listener.local_addr().unwrap()]).await.unwrap();
+    let subscribe = |timeout| client.subscribe(SubscribeOptions { timeout, ..Default::default() });
+    // Like a paused node, the listener accepts nothing yet.
+    let error = subscribe(Duration::from_secs(1)).unwrap().read_message().await.unwrap_err();
+    assert_contains(error, "did not respond");
+
+    // Handshakes pass after the second empty connection. The first is that of the subscriber above.
+    let empty_count = watch::Sender::new(0);
+    tokio::spawn(async move {
+        while let Ok((mut socket, _)) = listener.accept().await {
+            let empty_count = empty_count.clone();
+            tokio::spawn(async move {
+                match socket.peek(&mut [0]).await {
+                    Ok(0) => empty_count.send_modify(|count| *count += 1),
+                    _ => drop(empty_count.subscribe().wait_for(|&count| count >= 2).await),
+                }
+                copy_bidirectional(&mut socket, &mut TcpStream::connect(target).await?).await
+            });
+        }
+    });
+    let mut subscriber = subscribe(Duration::from_secs(5)).unwrap();
+    assert_eq!(run_with_timeout(subscriber.read_message()).await.unwrap().id(), id);
+}

@@ -123,10 +123,11 @@ impl ConnectionServer {
     /// An admitted client continues in a new task, which does not count as a handshake.
     async fn authenticate_socket(self: Arc<Self>, socket: ClientSocket, address: SocketAddr) {
         let handshake = Box::pin(async {
+            // An empty connection is closed at once, which tells a waiting client that the node runs.
+            timeout(HANDSHAKE_TIMEOUT, wait_for_hello(&socket)).await??;
             // Only the first step waits in the queue. Otherwise every handshake of a storm would
             // start before the first one ends, and most would time out half done.
-            let hello = async { timeout(HANDSHAKE_TIMEOUT, wait_for_hello(&socket)).await };
-            self.authentication_scheduler.run_queued(hello).await??;
+            self.authentication_scheduler.run_queued(wait_for_hello(&socket)).await?;
             let trust = self.trust.get_current();
             timeout(HANDSHAKE_TIMEOUT, accept_client(&trust.client_tls, socket)).await?
         });
