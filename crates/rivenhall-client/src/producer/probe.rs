@@ -81,11 +81,12 @@ impl NodeProbe<'_> {
             let is_cut_off = status
                 .lag_ms
                 .is_some_and(|it| Duration::from_millis(it) >= probe_timeout.saturating_mul(5) / 2);
-            let is_stuck = status.disk_stalled
-                || ((!status.current || is_cut_off) && unchanged_count >= MAX_UNCHANGED_PROBES);
+            let is_unchanged = unchanged_count >= MAX_UNCHANGED_PROBES;
+            let is_stuck = status.disk_stalled || (is_unchanged && (is_cut_off || !status.current));
             let is_due = queue_deadline <= Instant::now();
             // Leaving before the node can refuse a missing dependency would make the outcome unknown.
-            let may_leave = !shared.has_unproven_dependency();
+            // A node that is cut off lacks a dependency whether that exists or not.
+            let may_leave = (is_cut_off && is_unchanged) || !shared.has_unproven_dependency();
             if has_advanced && (may_leave || !is_due) {
                 *self.queue_time.lock() = Instant::now();
             }

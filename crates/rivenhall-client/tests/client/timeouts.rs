@@ -85,7 +85,8 @@ async fn nodes_that_are_cut_off_in_turn_are_each_left_after_half_of_the_failover
             let lag_ms = Some(if index == sibling_index { 0 } else { 1500 });
             node.status.send_modify(|it| (it.ready, it.current, it.lag_ms) = (true, true, lag_ms));
         }
-        let [pending] = publish_orders(&producer, [number]).await;
+        // The client has not seen this dependency, which must not delay the failover.
+        let pending = producer.publish(create_order(number).with_after(parse_id("2:1"))).await;
         call = firm.nodes[sibling_index].accept_publish(number..=number).await;
         call.send_receipts(number..=number);
         expect_receipt(pending).await;
