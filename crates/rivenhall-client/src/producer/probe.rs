@@ -29,7 +29,7 @@ const PROBE_TIMEOUT_DIVISOR: u32 = 6;
 /// A node that is behind confirms in bursts, so one probe without progress proves nothing.
 const MAX_UNCHANGED_PROBES: u32 = 2;
 
-/// A silent node that is found to be busy is examined again after this many probe timeouts.
+/// A silent node that has been busy counts as paused after this many probe timeouts without a message.
 const BUSY_RECHECK_FACTOR: u32 = 2;
 
 /// How long a producer waits in a queue, relative to its failover timeout.
@@ -81,11 +81,12 @@ impl NodeProbe<'_> {
             let is_cut_off = status
                 .lag_ms
                 .is_some_and(|it| Duration::from_millis(it) >= probe_timeout.saturating_mul(5) / 2);
-            let is_stuck = status.disk_stalled
-                || ((!status.current || is_cut_off) && unchanged_count >= MAX_UNCHANGED_PROBES);
+            let is_unchanged = unchanged_count >= MAX_UNCHANGED_PROBES;
+            let is_stuck = status.disk_stalled || (is_unchanged && (is_cut_off || !status.current));
             let is_due = queue_deadline <= Instant::now();
             // Leaving before the node can refuse a missing dependency would make the outcome unknown.
-            let may_leave = !shared.has_unproven_dependency();
+            // A node that is cut off lacks a dependency whether that exists or not.
+            let may_leave = (is_cut_off && is_unchanged) || !shared.has_unproven_dependency();
             if has_advanced && (may_leave || !is_due) {
                 *self.queue_time.lock() = Instant::now();
             }
@@ -108,17 +109,18 @@ impl NodeProbe<'_> {
             Some(Arc::new(request_availability(self.client.clone()).await.ok()?.into_inner()))
         };
         let wait_for_failure = async {
+            let mut period = probe_timeout / 2;
             loop {
                 let check = async {
                     self.input.wait_for_stall(probe_timeout / 2).await;
-                    let check = self.check_busy(probe_timeout / 2);
+                    let check = self.check_busy(period);
                     self.connection.is_busy.get_result(probe_timeout, check).await
                 };
                 if !tokio::join!(check, self.input.wait_for_stall(probe_timeout)).0 {
                     return self.find_sibling(probe_timeout).await;
                 }
                 *self.queue_time.lock() = queue_deadline.min(Instant::now());
-                sleep(probe_timeout.saturating_mul(BUSY_RECHECK_FACTOR)).await;
+                period = probe_timeout.saturating_mul(BUSY_RECHECK_FACTOR);
             }
         };
         tokio::select! {
@@ -142,7 +144,7 @@ impl NodeProbe<'_> {
                     < self.get_node_sequence(&*selector.poll_availability(period / 4).await?),
             )
         };
-        let link = timeout(2 * period, client.connector.is_reachable(self.endpoint));
+        let link = timeout(period.saturating_mul(2), client.connector.is_reachable(self.endpoint));
         // Either failure decides at once.
         let checks = try_join(
             link.map(|it| it.ok().filter(|&it| it).ok_or(())),
