@@ -73,3 +73,6 @@ absent node, restarts, and a backup or an empty disk. Two batches under one numb
 | The 358 of them without two contents | The firm publishes through each honest node. |
 | The 242 with two contents | 128 firms are blocked. In a run of the first 300, each one without liars published after the recoveries. |
 | Every cluster in `tests/released` | Its tests pass unchanged. Its producers get their original receipts, continue on each node, and fail over. |
+| `upgrade_under_load.py`, seeds 1 to 20 | The binaries of 5fc7d67 are killed under 6 or 9 publishers of 2,000 messages a second, which keep running. Every message is shown once, in order and as its receipt says. |
+
+In those 20 runs, a debug build on four shared cores was ready 0.7 to 2.9 s after its start, also with a backup or an empty disk. With an absent node it took 5.0 and 5.3 s: 2 s for S2, and 2 s until the takeover.
