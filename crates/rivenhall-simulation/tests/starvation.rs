@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rivenhall_protocol::NodeId;
+use rivenhall_protocol::{Counter, NodeId};
 use rivenhall_simulation::{CpuLimit, LatencyRun, Measurement, Outage, compute_p99};
 
 const REGIONS: [usize; 10] = [0, 1, 0, 1, 0, 1, 0, 1, 0, 1];
@@ -31,7 +31,11 @@ fn create_run(duration_seconds: u64, capacities: &[(u64, f64)]) -> LatencyRun {
 
 /// Each second's p99 in milliseconds, and how often the average node received the average byte.
 fn measure_seconds(run: &LatencyRun) -> (Vec<u128>, f64) {
-    let Measurement { completions, traffic, .. } = run.measure_load();
+    summarize_seconds(run, run.measure_load())
+}
+
+fn summarize_seconds(run: &LatencyRun, measurement: Measurement) -> (Vec<u128>, f64) {
+    let Measurement { completions, traffic, .. } = measurement;
     let latencies_ms = Vec::from_iter((0..run.duration.as_secs()).map(|second| {
         compute_p99(completions.iter().filter(|it| it.published_at.as_secs() == second)).as_millis()
     }));
@@ -116,8 +120,9 @@ fn flood_of_a_liar_is_slowed_by_its_peers_acks() {
 fn flood_of_one_firm_is_slowed_to_what_the_slowest_node_carries() {
     let mut run = create_flood_run();
     run.cpu_limits[0].core_count = 1.3 * RECEIVING_CORES;
-    let (latencies_ms, _) = measure_seconds(&run);
-    assert!(latencies_ms[2] > latencies_ms[1] * 5 / 4, "the flood caused no queue");
+    let measurement = run.measure_load();
+    assert!(measurement.count_events(Counter::ChainThrottled, 4) > 0, "the flood was not slowed");
+    let (latencies_ms, _) = summarize_seconds(&run, measurement);
     assert!(latencies_ms.iter().all(|&latency_ms| latency_ms < 700 + CONFIRMATION_MS));
     assert!(latencies_ms[11] < 200 + CONFIRMATION_MS);
 }
