@@ -91,7 +91,12 @@ fn send_reply(node: &mut Node, peer: u16, nonce: u128, height: u64) {
     let round = CheckRound { nonce, index: 0 };
     node.receive_frame(
         peer,
-        &PeerMessage::Probe(Probe::Response { round, delivered, unix_ms: None }),
+        &PeerMessage::Probe(Probe::Response {
+            round,
+            delivered,
+            unix_ms: None,
+            hold_time: Default::default(),
+        }),
     );
 }
 

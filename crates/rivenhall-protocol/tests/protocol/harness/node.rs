@@ -230,7 +230,12 @@ impl Node {
         // S8: no peer has delivered anything.
         let (round, id) = (CheckRound { nonce: self.nonce, index: 0 }, self.id);
         let delivered = Position::zeroed(self.fixture.committee.size());
-        let response = PeerMessage::Probe(Probe::Response { round, delivered, unix_ms: None });
+        let response = PeerMessage::Probe(Probe::Response {
+            round,
+            delivered,
+            unix_ms: None,
+            hold_time: Default::default(),
+        });
         for peer in self.fixture.committee.node_ids().filter(|&peer| peer != id) {
             self.handle_frame(peer.0, &response);
         }
