@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use rand::{RngExt, rand_core::UnwrapErr, rngs::SysRng};
 use rivenhall_api::{encode_cursor, proto};
-use rivenhall_protocol::{Cursor, Digest, Message, MessageId, ProducerName, SharedCommittee};
+use rivenhall_protocol::{
+    Cursor, Digest, Message, MessageId, NodeId, ProducerName, SharedCommittee,
+};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::congestion::CongestionWindow;
@@ -291,13 +293,12 @@ impl Window {
     /// the number that a node asked for instead of `first_sequence`.
     pub(super) fn fail_all(&mut self, reason: FailureReason, next_free_sequence: Option<u64>) {
         let uncompared_below = std::mem::take(&mut self.uncompared_below);
-        // A conflict is the result of a comparison, so the messages do not repeat those numbers.
-        if !matches!(
+        let is_conflict = matches!(
             reason,
             FailureReason::NodeRefusal { reason: proto::RefusalReason::SequenceConflict, .. }
-        ) {
-            self.unknown_below = self.unknown_below.max(uncompared_below);
-        }
+        );
+        // O8: the first number has other content for good, and each attempt has sent the others after it.
+        self.unknown_below = if is_conflict { 0 } else { self.unknown_below.max(uncompared_below) };
         let expected_sequence = next_free_sequence
             .filter(|_| self.unknown_below <= self.first_sequence)
             .unwrap_or(self.first_sequence);
@@ -360,6 +361,15 @@ impl Window {
             (self.first_sequence, self.unknown_below, self.uncompared_below) = (1, 0, 0);
         }
         is_unused
+    }
+
+    /// O1: moves a generated name that has no message yet into the namespace of `node`, which is
+    /// about to get its first one.
+    pub(super) fn set_home_node(&mut self, node: NodeId) {
+        let lowest_unused = self.first_sequence.max(self.unknown_below).max(self.uncompared_below);
+        if self.name_creation_time.is_some() && lowest_unused == 1 {
+            self.name = self.name.clone().with_home_node(node);
+        }
     }
 
     fn renew_name(&mut self, unix_time: Duration) {

@@ -48,7 +48,7 @@ const NO_QUORUM_RETRY_DELAY_MS: u32 = 500;
 
 /// A holder has to catch up or an operator has to act, so frequent retries are useless.
 const DISK_FULL_RETRY_DELAY_MS: u32 = 1000;
-/// An idle node of the firm releases digests after this long (D4).
+/// The count of producers falls only as unnamed ones expire (D4).
 const LIMIT_RETRY_DELAY_MS: u32 = 1000;
 
 /// A submitted request with messages whose receipts are not yet sent.
@@ -427,6 +427,7 @@ fn encode_refusal(refusal: Refusal) -> proto::Refusal {
         RefusalReason::Recovering(_) | RefusalReason::NumberUnconfirmed => {
             (Code::Recovering, Some(OVERLOADED_RETRY_DELAY_MS))
         }
+        RefusalReason::CutMissing(_) => (Code::Recovering, Some(NO_QUORUM_RETRY_DELAY_MS)),
         RefusalReason::Equivocated => (Code::Equivocated, Some(NO_QUORUM_RETRY_DELAY_MS)),
         RefusalReason::LimitReached(_) => (Code::LimitReached, Some(LIMIT_RETRY_DELAY_MS)),
         RefusalReason::PayloadTooLarge { .. } => (Code::InvalidInput, None),

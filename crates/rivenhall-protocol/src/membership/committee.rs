@@ -62,6 +62,7 @@ pub struct Committee {
     epoch: u64,
     digest: Digest,
     genesis_digest: Digest,
+    has_legacy_history: bool,
     /// M1: so whoever holds the latest committee can check a statement of any epoch.
     previous: Option<Arc<Committee>>,
     /// M3: the proof that `previous` has decided this committee.
@@ -74,8 +75,18 @@ impl Committee {
     /// S5: each interrupted recovery leaves an opening, and only the last can be certified.
     pub(crate) const MAX_OPENING_COUNT: usize = 8;
 
+    /// The `format` of a new committee, whose chains have no legacy batch (U1).
+    pub const FORMAT: u32 = 3;
+
     /// Creates the committee of epoch 0. A member's index is its [`NodeId`].
     pub fn new(members: Vec<Member>, limits: Limits) -> Result<Self, CommitteeError> {
+        let committee = Self::new_legacy(members, limits)?;
+        let digest = Domain::COMMITTEE.hash(&codec::encode(&(committee.digest, Self::FORMAT)));
+        Ok(Self { digest, genesis_digest: digest, has_legacy_history: false, ..committee })
+    }
+
+    /// U1: like [`Self::new`], for a committee that a release without tokens may have run.
+    pub fn new_legacy(members: Vec<Member>, limits: Limits) -> Result<Self, CommitteeError> {
         if !(Self::MIN_SIZE..=Self::MAX_SIZE).contains(&members.len()) {
             return Err(CommitteeError::Size(members.len()));
         }
@@ -108,6 +119,7 @@ impl Committee {
             epoch: 0,
             digest,
             genesis_digest: digest,
+            has_legacy_history: true,
             previous: None,
             succession: None,
         })
@@ -123,7 +135,7 @@ impl Committee {
             return Ok(self);
         }
         self.validate_governance_keys(&keys)?;
-        let digest = Domain::COMMITTEE.hash(&codec::encode(&(&self.members, &self.limits, &keys)));
+        let digest = Domain::COMMITTEE.hash(&codec::encode(&(self.digest, &keys)));
         Ok(Self { governance_keys: keys, digest, genesis_digest: digest, ..self })
     }
 
@@ -219,6 +231,11 @@ impl Committee {
 
     pub fn firm_names(&self) -> impl Iterator<Item = &str> {
         self.firms.keys().map(String::as_str)
+    }
+
+    /// U1: whether its chains may start with legacy batches.
+    pub fn has_legacy_history(&self) -> bool {
+        self.has_legacy_history
     }
 
     pub fn size(&self) -> usize {
@@ -326,7 +343,7 @@ impl Committee {
     }
 
     /// The other nodes of the firm of `node`.
-    pub(crate) fn list_siblings(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+    pub fn list_siblings(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
         self.get_firm_of(node).iter().copied().filter(move |&other| other != node)
     }
 

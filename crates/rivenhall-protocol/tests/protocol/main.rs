@@ -2,7 +2,6 @@
 
 mod acking;
 mod certificates;
-mod clearance;
 mod committee_size;
 mod compact_acks;
 mod confirmation;
@@ -36,4 +35,6 @@ mod sessions;
 mod stalled_disk;
 mod takeovers;
 mod throttling;
+mod tokens;
 mod upgrade;
+mod upgrade_schedules;

@@ -32,7 +32,7 @@ pub(crate) use self::epochs::record_committee;
 pub(crate) use self::freshness::ReceivedAcks;
 pub(crate) use self::history::History;
 pub(crate) use self::log_model::LogModel;
-pub(crate) use self::numbers::{record_receipt, record_submission};
+pub(crate) use self::numbers::{get_receipt_number, record_receipt, record_submission};
 pub(crate) use self::progress::start_progress_check;
 pub(crate) use self::recovery::list_witnesses;
 pub(crate) use self::retention::{
@@ -144,6 +144,10 @@ pub(crate) fn confirm_records(world: &mut World, machine: usize, last_index: Log
         if matches!(record, Record::Delivery(_) | Record::Skip(_)) {
             world.history.ever_delivered[machine].raise_to(&log.delivered);
         }
+        // A run without faults measures latency, and has too many positions.
+        if matches!(record, Record::Delivery(_)) && !world.config.fault_duration.is_zero() {
+            numbers::check_owners(&mut world.history, &log.replayed_state);
+        }
         if has_settled && world.machines[machine].disk_loss.is_none() {
             shown::check_settled(world, machine);
         }
@@ -165,8 +169,8 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
             {
                 batches::check_own_batch(history, log, batch);
                 shown::check_own_header(history, machine, batch.header());
-                coverage.add_events("D4: empty batch sent", batch.body().is_empty().into());
-                numbers::check_sent_numbers(world, batch);
+                coverage.add_events("O9: empty batch sent", batch.body().is_empty().into());
+                numbers::check_accepted(world, batch);
             }
         }
         Record::Ack(ack) if ack.signer() == log.node() => {
@@ -190,6 +194,10 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
                 coverage
                     .add_events("O5: handover delivered during a recovery", is_recovering.into());
                 coverage.add_events("O7: closing handover delivered", header.is_closing().into());
+            }
+            if let Some(known) = known.filter(|_| !config.is_faulty(delivery.chain)) {
+                let batch = known.batch.clone();
+                numbers::check_accepted(world, &batch);
             }
         }
         Record::Skip(skip) => {

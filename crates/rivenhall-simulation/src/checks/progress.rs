@@ -6,10 +6,10 @@
 
 use std::time::Duration;
 
-use rivenhall_protocol::{Height, Position};
+use rivenhall_protocol::{Height, Position, Token};
 
 use super::epochs::find_unfinished_change;
-use crate::clients::start_producer;
+use crate::clients::{Producer, start_producer};
 use crate::describe::describe_heights;
 use crate::liar::Behavior;
 use crate::world::{World, trace};
@@ -77,13 +77,28 @@ fn find_unresolved_producer(world: &World) -> Option<String> {
             stopped_firms.insert(world.committee.firm_name(machine.node).into());
         }
     }
+    let is_stopped = |it: &Producer| stopped_firms.contains(&it.firm) || awaits_seal(world, it);
     let producers = world.producers.iter().enumerate();
-    let mut producers =
-        producers.filter(|(_, it)| !it.depends_on(&stopped_firms, &world.producers));
+    let mut producers = producers.filter(|(_, it)| !it.depends_on(&is_stopped, &world.producers));
     producers.find_map(|(index, producer)| {
         let (name, number) = (&producer.name, producer.find_unresolved_number()?);
         Some(format!("P6: producer {index} ({name}) has no outcome for number {number}"))
     })
+}
+
+/// Whether the producer's next token may stay with its chain until a seal: that chain is forked (O7), or
+/// its lying node keeps announcing incarnations, which supersede every handover (O4).
+fn awaits_seal(world: &World, producer: &Producer) -> bool {
+    const ANNOUNCING_BEHAVIORS: [Behavior; 3] =
+        [Behavior::ForkByRecovery, Behavior::BogusOpening, Behavior::WithholdOpening];
+    let Some(number) = producer.find_unresolved_number() else { return false };
+    let state = &world.machines[producer.nodes[0].index()].log.replayed_state;
+    let token = Token::from_message(producer.name.to_key(), number);
+    let Some(owner) = state.find_owner(token) else { return false };
+    let liars = world.machines.iter().filter(|it| it.node == owner).flat_map(|it| &it.liar);
+    let mut behaviors = liars.flat_map(|liar| liar.lie_counts().keys());
+    state.evidence().any(|it| it.sender() == owner)
+        || behaviors.any(|it| ANNOUNCING_BEHAVIORS.contains(it))
 }
 
 fn find_lagging_node(world: &World, target: &Position) -> Option<String> {

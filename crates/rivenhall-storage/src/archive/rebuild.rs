@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use rivenhall_protocol::{
     BatchId, Height, History, LogIndex, NodeId, Outline, Position, ProducerRun, Redelivery,
-    SignedHeader, VerifiedBatch,
+    SignedHeader, TokenTransfers, VerifiedBatch,
 };
 
 use super::Archive;
@@ -224,6 +224,10 @@ impl History for PatchedHistory<'_> {
 
     fn load_outline(&self, chain: NodeId, height: Height) -> Result<Outline> {
         Ok(Outline::from_batch(&*self.load_batch(chain, height)?))
+    }
+
+    fn load_transfers(&self, chain: NodeId, height: Height) -> Result<TokenTransfers> {
+        Ok(self.load_batch(chain, height)?.token_transfers().cloned().unwrap_or_default())
     }
 
     fn load_signed_header(&self, chain: NodeId, height: Height) -> Result<SignedHeader> {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rivenhall_protocol::{Delivery, Height, LogIndex, Outline, Position};
+use rivenhall_protocol::{Delivery, Height, LogIndex, Position};
 
 use super::Base;
 use super::files::OutlineFile;
@@ -173,13 +173,12 @@ fn add_delivery(
         return Ok(());
     }
     let stored = reader.open_delivery(Arc::clone(delivery));
-    let mut outline = Outline::new(delivery);
-    if store.committee.get_firm_of(chain).len() > 1 {
-        let (header, fingerprints) = stored.load_fingerprints()?;
-        outline = outline.with_fingerprints(&header, fingerprints);
-        file.headers.extend((height > base_height).then_some(header));
-    } else if height > base_height {
-        file.headers.push(stored.load_signed_header()?);
+    let (header, outline) = stored.load_outline()?;
+    if height > base_height {
+        if header.is_control() {
+            file.transfers.insert((chain, height), stored.load_transfers()?);
+        }
+        file.headers.push(header);
     }
     file.set.outlines.extend((delivery.message_count > 0).then_some(outline));
     file.set.ranges.insert(chain, height..=height);

@@ -1,14 +1,17 @@
 //! G1 and G4 in a cluster: the disk budget holds, and a full node drains and resumes unaided.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rivenhall_protocol::{
-    CommitId, ConsumerName, Cursor, Holder, LimitKind, Limits, NodeId, RefusalReason, Settings,
+    CommitId, ConsumerName, Cursor, Holder, Limits, MessageId, NodeId, RefusalReason, Settings,
 };
 use rivenhall_storage::{MemoryFileSystem, StoreOptions, prepare_store};
 
 use crate::cluster::{COMMITTEE, Cluster};
-use crate::fixture::{HistoryStore, NODE, create_id, format_node, list_files, read_from_cursor};
+use crate::fixture::{
+    HistoryStore, NODE, create_id, format_node, list_files, read_from_cursor, read_visible_ids,
+};
 use crate::snapshots::run_for;
 
 const BUDGET_BYTES: u64 = 1 << 20;
@@ -133,8 +136,8 @@ impl Cluster {
     /// cursor of the latter.
     fn publish_backlog_after_unsent_message(&mut self, node: NodeId) -> Cursor {
         self.run_until_ready();
-        self.publish(node, "late", 1..=1, |_| vec![1]);
-        self.nodes[node.index()].advance_replica(self.now);
+        self.publish(node, &format!("~{node}:1-late"), 1..=1, |_| vec![1]);
+        self.nodes[node.index()].replica.advance(self.now);
         self.isolate_node(node);
         let unsent = std::mem::take(&mut self.published);
         for number in 1..=3 * BUDGET_BYTES / PAYLOAD_BYTES {
@@ -156,10 +159,28 @@ impl Cluster {
         let replica = &mut self.nodes[node.index()].replica;
         replica.commit_cursor(CommitId(0), ConsumerName::default(), cursor.clone()).unwrap();
     }
+
+    /// Reads and commits as a consumer with `cursor` does, until `node` has delivered everything.
+    fn consume_ahead(&mut self, node: NodeId, mut cursor: Cursor) -> Vec<MessageId> {
+        let (mut ids, deadline) = (Vec::new(), self.now + Duration::from_secs(60));
+        loop {
+            let reader = &self.nodes[node.index()].reader;
+            if let Some(mut subscription) = reader.subscribe_ahead(cursor.clone()).unwrap() {
+                ids.extend(read_visible_ids(&mut subscription).unwrap());
+                cursor = subscription.cursor().clone();
+            }
+            if reader.get_delivered_cursor() == self.published {
+                return ids;
+            }
+            assert!(self.now < deadline, "node {node} is behind after 60 simulated seconds");
+            self.commit_cursor(node, &cursor);
+            self.run_step();
+        }
+    }
 }
 
 #[test]
-fn g7_recovery_reaches_the_cursor_of_a_consumer_that_lacks_a_concurrent_message() {
+fn g4_recovery_reaches_the_cursor_of_a_consumer_that_lacks_a_concurrent_message() {
     for (is_consumer_late, are_peers_restarted) in [(false, false), (true, false), (false, true)] {
         let mut cluster = Cluster::new(create_options(64 * BUDGET_BYTES));
         let file_system = cluster.nodes[SMALL_NODE.index()].file_system.clone();
@@ -181,22 +202,17 @@ fn g7_recovery_reaches_the_cursor_of_a_consumer_that_lacks_a_concurrent_message(
             .unwrap();
         cluster.restart_with_consumer(SMALL_NODE, file_system.clone());
         if is_consumer_late {
-            // Neither a full disk nor a restart may end the order.
             run_for(&mut cluster, 40);
             cluster.restart_with_consumer(SMALL_NODE, file_system);
         }
-        cluster.commit_cursor(SMALL_NODE, &cursor);
-        cluster.run_until_delivered();
+        assert_eq!(cluster.consume_ahead(SMALL_NODE, cursor), [create_id(2, 1)]);
         cluster.run_until_ready();
-        cluster.run_idle_steps();
-        let reader = &cluster.nodes[SMALL_NODE.index()].reader;
-        assert_eq!(read_from_cursor(reader, cursor), [create_id(2, 1)]);
         cluster.assert_within_budget(SMALL_NODE.index());
     }
 }
 
 #[test]
-fn g7_returning_node_reaches_a_cursor_from_a_sibling_before_it_delivers_its_unsent_batch() {
+fn g4_returning_node_reaches_a_cursor_from_a_sibling_although_its_unsent_batch_is_first() {
     for is_consumer_late in [false, true] {
         let mut cluster = Cluster::new(create_options(64 * BUDGET_BYTES));
         let (sibling, file_system) = (NodeId(1), cluster.nodes[1].file_system.clone());
@@ -211,9 +227,7 @@ fn g7_returning_node_reaches_a_cursor_from_a_sibling_before_it_delivers_its_unse
             assert!(!cluster.nodes[0].reader.is_awaiting_release());
             assert_eq!(cluster.nodes[0].reader.get_delivered_cursor(), cluster.published);
         }
-        cluster.commit_cursor(sibling, &cursor);
-        cluster.run_until_delivered();
-        assert_eq!(read_from_cursor(&cluster.nodes[1].reader, cursor), [create_id(1, 1)]);
+        assert_eq!(cluster.consume_ahead(sibling, cursor), [create_id(1, 1)]);
     }
 }
 
@@ -279,28 +293,18 @@ fn carry_file_of_a_batch_above_the_segment_size_fits_beside_a_full_log() {
 }
 
 #[test]
-fn digests_of_an_abandoned_sibling_stop_only_its_firm_until_it_returns() {
+fn abandoned_sibling_keeps_nothing_of_its_firm_on_the_disk() {
     const BATCH_MESSAGES: u64 = 50;
-    let (sender, sibling, broker) = (NodeId(0), NodeId(2), NodeId(3));
+    let (sender, sibling) = (NodeId(0), NodeId(2));
     let mut cluster = Cluster::new(create_options(BUDGET_BYTES / 2));
     cluster.isolate_node(sibling);
     for index in [0, 1, 3] {
         let replica = &mut cluster.nodes[index].replica;
         replica.set_abandoned(CommitId(0), &Holder::Node(sibling), true).unwrap();
     }
-    let reason = (0..BUDGET_BYTES / 32).step_by(BATCH_MESSAGES as usize).find_map(|last| {
+    // The fingerprints of these messages alone would exceed the budget.
+    for last in (0..BUDGET_BYTES / 60).step_by(BATCH_MESSAGES as usize) {
         cluster.publish(sender, "payments", last + 1..=last + BATCH_MESSAGES, |_| Vec::new());
-        cluster.run_until_delivered();
-        cluster.nodes[0].replica.status_view().find_outage()
-    });
-    let Some(RefusalReason::LimitReached(usage)) = reason else { panic!("{reason:?}") };
-    assert_eq!((usage.kind, usage.holder), (LimitKind::DigestBytes, Some(sibling)));
-    // The limit also counts the fingerprints of the messages that are still in the log.
-    let digest_bytes = 32 * cluster.published.get(sender).0;
-    assert!(digest_bytes < usage.limit * 3 / 2, "{digest_bytes} bytes are needed at {usage:?}");
-
-    for number in 1..=BUDGET_BYTES / PAYLOAD_BYTES {
-        cluster.publish(broker, "quotes", number..=number, |_| vec![7; PAYLOAD_BYTES as usize]);
         cluster.run_until_delivered();
     }
     cluster.reconnect_node();

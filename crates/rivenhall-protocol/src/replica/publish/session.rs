@@ -1,27 +1,25 @@
 //! One publish stream: its queued messages, and the order of its receipts and its refusal.
 
 use std::collections::VecDeque;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use super::admission::{Decision, Draft};
-use super::clearance::Clearance;
 use super::wait_list::{Wait, Watermark};
 use crate::membership::limits::Limits;
 use crate::state::DurableState;
 use crate::types::names::{ProducerName, Requirement};
 use crate::types::output::{Comparison, Receipt, Refusal, RefusalReason, SessionEvent};
 use crate::types::submission::Submission;
+use crate::types::token::Token;
 
 /// How long a session may wait for space in the window. Several of the longest round trips, so
 /// that only a stalled chain refuses.
 pub(super) const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// D6: how long a session may wait for its clearance. It is below the clients' failover timeout, so
+/// O3: how long a session may wait for its token or a probe. It is below the clients' failover timeout, so
 /// that the outcome is a refusal and not unknown.
-const CLEARANCE_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// D6: after this wait for its check, a retry is compared without a confirmed next number.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+const TOKEN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A comparison takes a batch interval and a round trip through the driver. At 10 ms, this many
 /// allow 400,000 retries a second.
@@ -51,29 +49,22 @@ pub(crate) struct Session {
     queued_bytes: usize,
     /// The first message that the node had no space for. It is refused once the queue drains.
     overflow: Option<(ProducerName, u64)>,
-    /// When the first queued message began to wait for a dependency, its clearance, and space.
+    /// When the first queued message began to wait for a dependency, its token, and space.
     dependency_wait_start: Option<Duration>,
-    clearance_wait_start: Option<Duration>,
+    token_wait_start: Option<Duration>,
     capacity_wait_start: Option<Duration>,
+    /// O8: when the session first needed to know its producer's next number. It is cleared once the
+    /// queue is empty or a message is admitted, so that a long retry needs one probe.
+    probe_wait_start: Option<Duration>,
     /// Admitted messages without a receipt.
     in_flight_count: usize,
-    /// `None` unless the producer is named and the node has siblings.
-    pub(super) clearance: Option<Clearance>,
+    /// O3: what the last turn has lacked.
+    pub(super) missing_token: Option<Token>,
+    /// O8: whether the last turn has lacked a probe.
+    pub(super) is_awaiting_probe: bool,
 }
 
 impl Session {
-    pub(super) fn new(clearance: Option<Clearance>) -> Self {
-        Self { clearance, ..Self::default() }
-    }
-
-    pub(super) fn is_waiting(&self) -> bool {
-        self.mode == Mode::Waiting
-    }
-
-    pub(crate) fn is_awaiting_clearance(&self) -> bool {
-        self.is_waiting() && self.clearance_wait_start.is_some()
-    }
-
     pub(crate) fn queued_bytes(&self) -> usize {
         self.queued_bytes
     }
@@ -94,9 +85,6 @@ impl Session {
         }
         if has_capacity {
             self.queued_bytes += submission.size_bytes();
-            if let Some(clearance) = &mut self.clearance {
-                clearance.handle_queued(&submission);
-            }
             self.queue.push_back(submission);
         } else {
             self.mark_overflow(submission.producer, submission.first_number);
@@ -139,6 +127,7 @@ impl Session {
     pub(crate) fn fill_draft(
         &mut self,
         now: Duration,
+        verified_at: Option<Duration>,
         draft: &mut Draft,
         receipts: &mut Vec<Receipt>,
     ) -> Option<Pause> {
@@ -149,36 +138,24 @@ impl Session {
         }
         while let Some(submission) = self.queue.front_mut() {
             let size_bytes = submission.size_bytes();
-            let is_cleared =
-                self.clearance.as_mut().is_none_or(|it| it.is_cleared(now, draft.state()));
-            // S2: an incomplete log proves a receipt, but neither a conflict nor a free number.
-            let is_confirmed = draft.is_log_complete()
-                && (is_cleared || self.clearance.as_ref().is_some_and(Clearance::is_confirmed));
-            self.clearance_wait_start.take_if(|_| is_cleared);
-            let reason = match draft.decide(submission, is_cleared) {
+            let reason = match draft.decide(submission) {
                 Decision::Admit(admitted) => {
                     self.in_flight_count += admitted.len();
                     receipts.extend(admitted);
                     self.finish_prefix(size_bytes);
+                    self.probe_wait_start = None;
                     continue;
                 }
                 // Earlier messages get their receipts first.
                 Decision::Compare if self.in_flight_count > 0 => return None,
                 Decision::Compare => {
-                    let can_check = draft.is_log_complete()
-                        && !matches!(draft.outage(), Some(RefusalReason::NoQuorum { .. }));
-                    let deadline =
-                        *self.clearance_wait_start.get_or_insert(now) + CONFIRMATION_TIMEOUT;
-                    if is_confirmed || now >= deadline || !can_check {
-                        let comparison = self.start_comparison(draft, is_confirmed);
-                        return Some(Pause::Event(SessionEvent::Compare(comparison)));
-                    }
-                    self.mode = Mode::Waiting;
-                    return Some(Pause::Wait(Wait {
-                        watermark: get_own_watermark(submission, draft.state()),
-                        target: submission.first_number,
-                        deadline,
-                    }));
+                    self.missing_token =
+                        self.queue.back().and_then(|it| draft.find_missing_token(it));
+                    let comparison = match self.check_probe(now, verified_at, draft) {
+                        ControlFlow::Continue(is_fresh) => self.start_comparison(draft, is_fresh),
+                        ControlFlow::Break(pause) => return Some(pause),
+                    };
+                    return Some(Pause::Event(SessionEvent::Compare(comparison)));
                 }
                 Decision::AwaitOriginal => {
                     let watermark = get_own_watermark(submission, draft.state());
@@ -192,8 +169,10 @@ impl Session {
                             (&mut self.capacity_wait_start, OVERLOAD_TIMEOUT)
                         }
                         RefusalReason::NumberUnconfirmed => {
-                            self.clearance.iter_mut().for_each(Clearance::mark_waiting);
-                            (&mut self.clearance_wait_start, CLEARANCE_TIMEOUT)
+                            let producer = submission.producer.to_key();
+                            self.missing_token =
+                                Some(Token::from_message(producer, submission.first_number));
+                            (&mut self.token_wait_start, TOKEN_TIMEOUT)
                         }
                         _ => (&mut self.dependency_wait_start, submission.dependency_timeout),
                     };
@@ -206,20 +185,48 @@ impl Session {
                     }
                     match reason {
                         // This refusal names the next free number.
-                        RefusalReason::SequenceGap if !is_confirmed => {
-                            RefusalReason::NumberUnconfirmed
+                        RefusalReason::SequenceGap => {
+                            match self.check_probe(now, verified_at, draft) {
+                                ControlFlow::Continue(true) => reason,
+                                ControlFlow::Continue(false) => RefusalReason::NumberUnconfirmed,
+                                ControlFlow::Break(pause) => return Some(pause),
+                            }
                         }
                         reason => reason,
                     }
                 }
                 Decision::Refuse(reason) => reason,
             };
-            let first_refused = (submission.producer.clone(), submission.first_number);
+            let first_refused = (self.queue[0].producer.clone(), self.queue[0].first_number);
             return Some(self.refuse(first_refused, reason, draft));
         }
         let first_refused = self.overflow.take()?;
         let reason = draft.outage().cloned().unwrap_or(RefusalReason::Overloaded);
         Some(self.refuse(first_refused, reason, draft))
+    }
+
+    /// O8: whether this node knows every number that had a receipt when the session first asked. It
+    /// waits for a probe (C1), unless there is no quorum or the log may be incomplete (S2).
+    fn check_probe(
+        &mut self,
+        now: Duration,
+        verified_at: Option<Duration>,
+        draft: &Draft,
+    ) -> ControlFlow<Pause, bool> {
+        // Without siblings, and for an unnamed producer, no other instance continues elsewhere.
+        let (state, producer) = (draft.state(), &self.queue[0].producer);
+        if state.committee().get_firm_of(state.node()).len() == 1 || !producer.is_named() {
+            return ControlFlow::Continue(draft.is_log_complete());
+        }
+        let start = *self.probe_wait_start.get_or_insert(now);
+        let (is_fresh, deadline) = (verified_at >= Some(start), start + TOKEN_TIMEOUT);
+        let has_quorum = !matches!(draft.outage(), Some(RefusalReason::NoQuorum { .. }));
+        if is_fresh || now >= deadline || !has_quorum || !draft.is_log_complete() {
+            return ControlFlow::Continue(is_fresh && draft.is_log_complete());
+        }
+        (self.mode, self.is_awaiting_probe) = (Mode::Waiting, true);
+        let watermark = get_own_watermark(&self.queue[0], draft.state());
+        ControlFlow::Break(Pause::Wait(Wait { watermark, target: u64::MAX, deadline }))
     }
 
     /// Takes the leading retries of delivered messages, across submissions.
@@ -237,7 +244,7 @@ impl Session {
         }
         Comparison {
             next_number: if is_confirmed {
-                draft.get_next_number(&producer)
+                draft.get_unused_number(&producer)
             } else {
                 Comparison::UNCONFIRMED_NUMBER
             },
@@ -250,11 +257,9 @@ impl Session {
     /// Accounts for messages that left the first submission, which had `old_size_bytes`.
     fn finish_prefix(&mut self, old_size_bytes: usize) {
         self.queued_bytes -= old_size_bytes - self.queue[0].size_bytes();
-        if let Some(clearance) = &mut self.clearance {
-            clearance.handle_dequeued(self.queue[0].first_number, self.mode != Mode::Comparing);
-        }
         self.queue.pop_front_if(|submission| submission.message_count() == 0);
-        (self.dependency_wait_start, self.clearance_wait_start, self.capacity_wait_start) =
+        self.probe_wait_start.take_if(|_| self.queue.is_empty());
+        (self.dependency_wait_start, self.token_wait_start, self.capacity_wait_start) =
             (None, None, None);
     }
 
@@ -264,10 +269,9 @@ impl Session {
         reason: RefusalReason,
         draft: &Draft,
     ) -> Pause {
-        self.clearance.iter_mut().for_each(Clearance::handle_refused);
-        let (in_flight_count, clearance) = (self.in_flight_count, self.clearance.take());
-        *self = Self { mode: Mode::Refused, in_flight_count, ..Self::new(clearance) };
-        let next_number = draft.get_next_number(&producer);
+        let Self { in_flight_count, missing_token, .. } = *self;
+        *self = Self { mode: Mode::Refused, in_flight_count, missing_token, ..Self::default() };
+        let next_number = draft.get_unused_number(&producer);
         Pause::Event(SessionEvent::Refused(Refusal { first_number, next_number, reason }))
     }
 }
@@ -287,7 +291,7 @@ fn find_dependency(
         RefusalReason::SequenceGap => {
             (get_own_watermark(submission, state), submission.first_number - 1)
         }
-        // A sibling's message may have the number. The batcher wakes the session for a response.
+        // A sibling's message may have the number. The batcher wakes the session for a transfer.
         RefusalReason::NumberUnconfirmed => {
             (get_own_watermark(submission, state), submission.first_number)
         }

@@ -3,7 +3,6 @@
 
 mod adoption;
 mod announcers;
-mod conflicts;
 mod coverage;
 mod entry;
 mod exchange;
@@ -16,7 +15,6 @@ use std::time::Duration;
 
 use self::adoption::Adoption;
 use self::announcers::Announcers;
-use self::conflicts::ConflictClaims;
 use self::coverage::Reports;
 use self::entry::Entry;
 use self::exchange::Exchange;
@@ -72,7 +70,6 @@ pub(super) struct Recovery {
     settlement: Settlement,
     entry: Entry,
     pub(super) start_barrier: StartBarrier,
-    conflict_claims: ConflictClaims,
     /// What each peer has released during its last recovery, or before its absence.
     peer_releases: BTreeMap<NodeId, Arc<ReleaseProof>>,
 }
@@ -88,7 +85,6 @@ impl Recovery {
             settlement: Settlement::default(),
             entry: Entry::default(),
             start_barrier: StartBarrier::new(state),
-            conflict_claims: ConflictClaims::default(),
             peer_releases: BTreeMap::new(),
         }
     }
@@ -241,10 +237,6 @@ impl Recovery {
             }
             RecoveryMessage::Request { nonce } => {
                 exchange::send_response(peer, nonce, tally, state, outbox);
-                conflicts::send_counts(peer, state, outbox);
-            }
-            RecoveryMessage::Conflicts(counts) => {
-                self.conflict_claims.insert_counts(peer, &counts, state);
             }
             RecoveryMessage::Response { nonce, statements } => {
                 self.handle_statements(now, peer, &statements, state, outbox);
@@ -372,7 +364,6 @@ impl Recovery {
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) -> Option<SignedAnnouncement> {
-        self.conflict_claims.adopt_counts(state, outbox);
         // B7: one of the two headers is a statement that the log lacks.
         if matches!(self.mode, Mode::Checking(_))
             && state
