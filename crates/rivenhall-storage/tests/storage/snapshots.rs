@@ -93,7 +93,8 @@ fn assert_late_copy_is_linked(cluster: &mut Cluster) {
         assert_eq!(list_originals(cluster, node), [(create_id(0, 1), 2)], "node {node}");
     }
     cluster.is_dropping_probes = false;
-    run_for(cluster, 2); // S8: a restarted node publishes only after a probe.
+    // S8: a restarted node publishes only after a probe.
+    cluster.run_until(|it| it.nodes[SENDER.index()].replica.status_view().find_outage().is_none());
 }
 
 #[test]
