@@ -87,8 +87,8 @@ pub use types::warning::{LimitKind, LimitUsage, Warning};
 pub use wire::codec::{Encoded, deserialize_trailer};
 pub use wire::compact_ack::{AckDecoder, AckEncoder};
 pub use wire::datagram::{Packet, split_block_frame};
-pub use wire::feed::{FeedSelection, Lane, LaneSet, RelayRequest};
 pub use wire::governance_message::GovernanceMessage;
+pub use wire::link::{AckVersion, Feed, Lane, LinkUpdate, NodeLoad};
 pub use wire::parity::{BlockDecoder, BlockLayout};
 pub use wire::probe::{CheckRound, Probe};
 pub use wire::recovery_message::{AncestorQuery, RecoveryMessage, Statements};
@@ -97,6 +97,6 @@ pub use wire::snapshot_message::{
     Attestation, ChunkId, SnapshotMessage, SnapshotOffer, SnapshotPart,
 };
 pub use wire::{
-    Fetch, FetchKind, HeightMask, MAX_REQUESTS_PER_PEER, PeerMessage, UnverifiedMessage,
-    WIRE_VERSION, encode_ack, encode_batch, encode_certificate, encode_range, encode_shard,
+    Fetch, FetchKind, MAX_REQUESTS_PER_PEER, PeerMessage, UnverifiedMessage, WIRE_VERSION,
+    encode_ack, encode_batch, encode_certificate, encode_range, encode_shard,
 };

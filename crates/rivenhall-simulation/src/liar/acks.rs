@@ -69,6 +69,9 @@ impl Claims {
             self.progress.delivered.fill(Height(0));
             self.progress.released.fill(Height(0));
         }
+        if context.should_lie(Behavior::Flood) {
+            self.progress.status.lag_ms = u16::MAX;
+        }
         if context.draw_lie(Behavior::FalseEpochs, 0.5) {
             self.epoch = context.committee.epoch().saturating_sub(context.rng.random_range(0..=1));
             self.is_final = context.rng.random();

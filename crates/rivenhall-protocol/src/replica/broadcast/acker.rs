@@ -6,14 +6,11 @@ use std::time::Duration;
 use super::pacer::Pacer;
 use super::tally::Tally;
 use crate::crypto::SigningKey;
-use crate::replica::outbox::Outbox;
+use crate::replica::outbox::{Outbox, OwnMessage};
 use crate::state::DurableState;
 use crate::state::record::Record;
 use crate::types::ack::{Ack, VerifiedAck};
-use crate::types::output::Outgoing;
 use crate::types::progress::Progress;
-use crate::wire::PeerMessage;
-use crate::wire::feed::Lane;
 
 /// An ack that only reports releases is on no message's critical path, so it is deferred by this
 /// many intervals.
@@ -70,7 +67,7 @@ impl Acker {
         let report =
             newest.filter(|ack| state.delivered_heights().eq(ack.progress.delivered.values()));
         let current = report.filter(|ack| {
-            ack.progress.status == state.get_signer_status()
+            ack.progress.status == state.get_signer_status(ack.progress.status.lag_ms)
                 && ack.progress.released == *state.released_heights()
         });
         self.timeout = match (newest, report, current) {
@@ -81,14 +78,18 @@ impl Acker {
             (_, _, Some(_)) => self.sent_at + REPEAT_INTERVAL,
         };
         if now >= self.timeout {
-            let ack = current.cloned().unwrap_or_else(|| sign_ack(key, tally, state, outbox));
-            outbox.push_own_message(Lane::Acks, Outgoing::Message(PeerMessage::Ack(ack)));
+            let lag_ms = pacer.throttle.get_reported_lag_ms();
+            let repeated = current.cloned().map(OwnMessage::RepeatedAck);
+            let message = repeated
+                .unwrap_or_else(|| OwnMessage::Ack(sign_ack(lag_ms, key, tally, state, outbox)));
+            outbox.push_own_message(message);
             (self.sent_at, self.timeout) = (now, now + REPEAT_INTERVAL);
         }
     }
 }
 
 fn sign_ack(
+    lag_ms: u16,
     key: &SigningKey,
     tally: &mut Tally,
     state: &mut DurableState,
@@ -98,7 +99,7 @@ fn sign_ack(
     let (counter, incarnations) = (state.ack_counter() + 1, state.get_incarnation_view());
     let delivered = state.delivered_heights().collect();
     let released = state.released_heights().clone();
-    let progress = Progress { delivered, released, status: state.get_signer_status() };
+    let progress = Progress { delivered, released, status: state.get_signer_status(lag_ms) };
     let epoch = (state.entered_committee(), state.has_epoch_ended());
     let ack = Ack::sign_in_epoch(epoch, state.node(), counter, incarnations, (tips, progress), key);
     let ack = Arc::new(VerifiedAck(ack));

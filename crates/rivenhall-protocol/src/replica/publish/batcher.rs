@@ -13,18 +13,16 @@ use super::transfers::Transfers;
 use super::wait_list::WaitList;
 use crate::crypto::SigningKey;
 use crate::replica::broadcast::pacer::Pacer;
-use crate::replica::outbox::{CHAIN_UNSYNCED_BYTES, Outbox};
+use crate::replica::outbox::{CHAIN_UNSYNCED_BYTES, Outbox, OwnMessage};
 use crate::state::DurableState;
 use crate::state::record::{Delivery, Record};
 use crate::types::batch::VerifiedBatch;
 use crate::types::counters::Counter;
 use crate::types::ids::{Height, NodeId};
 use crate::types::names::ProducerName;
-use crate::types::output::{
-    ClientId, Outgoing, Output, Receipt, RefusalReason, SessionEvent, SessionId,
-};
+use crate::types::output::{ClientId, Output, Receipt, RefusalReason, SessionEvent, SessionId};
 use crate::types::submission::Submission;
-use crate::wire::feed::{Lane, MIN_STRIPED_BYTES};
+use crate::wire::link::MIN_STRIPED_BYTES;
 
 /// O9: how long a new expiry time waits for a message, before an empty batch carries it.
 const EMPTY_BATCH_DELAY: Duration = Duration::from_secs(1);
@@ -433,7 +431,6 @@ impl Batcher {
 }
 
 fn send_batch(batch: Arc<VerifiedBatch>, state: &mut DurableState, outbox: &mut Outbox) {
-    let lane = Lane::from_header(batch.header());
-    let index = outbox.append_record(state, Record::Batch(batch));
-    outbox.push_own_message(lane, Outgoing::Batch(index));
+    let index = outbox.append_record(state, Record::Batch(Arc::clone(&batch)));
+    outbox.push_own_message(OwnMessage::Batch(batch, index));
 }

@@ -29,6 +29,8 @@ pub(crate) struct Node {
     pub(crate) log: Log,
     /// Each message with its recipient, or `None` for a broadcast.
     pub(crate) sent: Vec<(Option<NodeId>, PeerMessage)>,
+    /// Those that the harness has echoed, with their recipients.
+    pub(crate) link_updates: Vec<(u16, LinkUpdate)>,
     /// While this is set, no record becomes durable.
     pub(crate) is_disk_stalled: bool,
     pub(crate) now: Duration,
@@ -36,7 +38,7 @@ pub(crate) struct Node {
     pub(crate) nonce: u128,
     /// A lying twin ignores the statements of its other copy, which would halt it (S2).
     pub(crate) is_twin: bool,
-    /// Whether the harness answers probes (C1), as peers that have acked nothing.
+    /// Whether the harness answers probes (C1) and link updates (R6), as peers that have acked nothing.
     pub(crate) has_scripted_checks: bool,
     events: Vec<(SessionId, SessionEvent)>,
     checkpoint: Vec<u8>,
@@ -69,6 +71,7 @@ impl Node {
             has_scripted_checks: true,
             log: Log::default(),
             sent: Vec::new(),
+            link_updates: Vec::new(),
             is_disk_stalled: false,
             now: Duration::ZERO,
             commits: Vec::new(),
@@ -117,11 +120,32 @@ impl Node {
             let (recipient, outgoing) = match output {
                 Output::Send(
                     peer,
-                    Outgoing::Message(PeerMessage::Probe(Probe::Request(round))),
+                    Outgoing::Message(PeerMessage::Probe(
+                        Probe::Request(round) | Probe::DeferredRequest(round),
+                    )),
                 ) if self.has_scripted_checks => {
                     let delivered = Position::zeroed(self.fixture.committee.size());
-                    let response = Probe::Response { round, delivered, unix_ms: None };
+                    let response = Probe::Response {
+                        round,
+                        hold_time: Duration::ZERO,
+                        delivered,
+                        unix_ms: None,
+                    };
                     self.replica.handle_message(self.now, peer, PeerMessage::Probe(response));
+                    continue;
+                }
+                Output::Send(peer, Outgoing::Message(PeerMessage::Link(update)))
+                    if self.has_scripted_checks =>
+                {
+                    if update.sequence.is_some() {
+                        let echo = LinkUpdate { echo: update.sequence, ..LinkUpdate::default() };
+                        self.replica.handle_message(
+                            self.now,
+                            peer,
+                            PeerMessage::Link(Box::new(echo)),
+                        );
+                    }
+                    self.link_updates.push((peer.0, *update));
                     continue;
                 }
                 Output::Send(peer, outgoing) => (Some(peer), outgoing),
@@ -197,7 +221,12 @@ impl Node {
         // S8: no peer has delivered anything.
         let (round, id) = (CheckRound { nonce: self.nonce, index: 0 }, self.id);
         let delivered = Position::zeroed(self.fixture.committee.size());
-        let response = PeerMessage::Probe(Probe::Response { round, delivered, unix_ms: None });
+        let response = PeerMessage::Probe(Probe::Response {
+            round,
+            delivered,
+            unix_ms: None,
+            hold_time: Default::default(),
+        });
         for peer in self.fixture.committee.node_ids().filter(|&peer| peer != id) {
             self.handle_frame(peer.0, &response);
         }
