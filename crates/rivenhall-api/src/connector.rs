@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use rivenhall_protocol::SharedCommittee;
 use rustls::{CertificateError, ClientConfig};
 use tokio::time::Instant;
+use tokio_rustls::TlsConnector;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
@@ -59,7 +60,7 @@ pub struct Connector {
 }
 
 struct Credentials {
-    config: Arc<ClientConfig>,
+    connector: TlsConnector,
     /// Taken before the files were parsed, so that a concurrent change causes another reload.
     file_hash: u64,
 }
@@ -108,7 +109,7 @@ impl Connector {
         // A node refuses a certificate without a client name, and says why.
         let client_name = tls::find_client_name(&chain[0]).unwrap_or_default();
         let tls =
-            Arc::new(Mutex::new(Credentials { config: load_tls(&profile, firm)?, file_hash }));
+            Arc::new(Mutex::new(Credentials { connector: load_tls(&profile, firm)?, file_hash }));
         Ok(Self {
             committee: SharedCommittee::new(committee.into()),
             firm: firm.name.clone(),
@@ -210,11 +211,11 @@ impl Connector {
             .map_err(|error| self.classify_error(endpoint.clone(), &error))
     }
 
-    fn reload_tls(&self) -> Arc<ClientConfig> {
+    fn reload_tls(&self) -> TlsConnector {
         let (mut tls, file_hash) = (self.tls.lock(), hash_credential_files(&self.profile));
         // Parsing takes several times the CPU time of a handshake.
         if file_hash == tls.file_hash {
-            return tls.config.clone();
+            return tls.connector.clone();
         }
         let path = &self.profile.committee;
         // Only the firm's authority is needed, and validating every node's key is slow.
@@ -225,10 +226,10 @@ impl Connector {
             load_tls(&self.profile, firm.ok_or_else(create_error)?)
         });
         match result {
-            Ok(config) => *tls = Credentials { config, file_hash },
+            Ok(connector) => *tls = Credentials { connector, file_hash },
             Err(error) => tracing::warn!("keeping the previous TLS credentials: {error}"),
         }
-        tls.config.clone()
+        tls.connector.clone()
     }
 
     fn classify_error(
@@ -322,7 +323,7 @@ fn hash_credential_files(profile: &Profile) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one(paths.map(|path| std::fs::read(path).ok()))
 }
 
-fn load_tls(profile: &Profile, firm: &FirmEntry) -> Result<Arc<ClientConfig>, FileError> {
+fn load_tls(profile: &Profile, firm: &FirmEntry) -> Result<TlsConnector, FileError> {
     let root_store = firm
         .parse_root_store()
         .map_err(|error| FileError::new_invalid(&profile.committee, error))?;
@@ -336,5 +337,5 @@ fn load_tls(profile: &Profile, firm: &FirmEntry) -> Result<Arc<ClientConfig>, Fi
             FileError::new_invalid(&profile.key, reason)
         })?;
     config.alpn_protocols = vec![b"h2".to_vec()];
-    Ok(Arc::new(config))
+    Ok(Arc::new(config).into())
 }

@@ -17,7 +17,6 @@ mod socket;
 mod socket_options;
 mod status_report;
 pub mod tls;
-mod tls_stream;
 mod transport;
 
 pub use activity::get_send_queue_bytes;
@@ -32,10 +31,9 @@ pub use file::{FileError, load_toml, read_text, resolve_path, save_toml};
 pub use input_monitor::{InputMonitor, InputSample};
 pub use monitored_channel::MonitoredChannel;
 pub use profile::{NodeEndpoint, Profile};
-pub use socket::{MonitoredSocket, StreamSocket};
+pub use socket::{ReadAheadSocket, StreamSocket};
 pub use socket_options::{open_receive_window, set_socket_option};
 pub use status_report::{ArchiveReport, BlockerReport, MemberReport, StatusReport};
-pub use tls_stream::{TlsHandshake, TlsStream};
 pub use transport::{
     COMMITTEE_DIGEST_KEY, EARLIEST_CURSOR_KEY, MAX_DEPENDENCY_TIMEOUT, MAX_HTTP2_FRAME_BYTES,
     MAX_REQUEST_BYTES, MAX_SUBJECT_PATTERNS, PROGRESS_REPORTS_KEY, STREAM_WINDOW_BYTES,

@@ -10,18 +10,16 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rivenhall_protocol::NodeId;
-use rustls::ClientConfig;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UnixStream, lookup_host};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 use tokio_util::either::Either;
 
 use crate::cleartext::{CLEARTEXT_PROTOCOL, ClientStream, request_cleartext};
-use crate::{
-    InputMonitor, MonitoredSocket, NodeEndpoint, StreamSocket, TlsHandshake, TlsStream,
-    race_addresses, tls,
-};
+use crate::{InputMonitor, NodeEndpoint, ReadAheadSocket, race_addresses, tls};
 
 /// Covers two retransmitted SYNs. The node's kernel answers them, however slow its process is.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -82,7 +80,7 @@ impl NodeDialer {
 
     pub(crate) async fn open_stream(
         &self,
-        tls: &ClientConfig,
+        tls: &TlsConnector,
         endpoint: &NodeEndpoint,
         monitor: InputMonitor,
     ) -> io::Result<Box<dyn ClientStream>> {
@@ -94,7 +92,7 @@ impl NodeDialer {
         let addresses = self.resolve_address(&endpoint.address).await?;
         let connect = |address| self.connect_address(tls, endpoint.node, address);
         let mut stream = race_addresses(addresses, SHORTEST_CALL_TIMEOUT, connect).await?;
-        stream.get_mut().start_silence_timer(monitor);
+        stream.get_mut().0.start_silence_timer(monitor);
         Ok(Box::new(stream))
     }
 
@@ -122,15 +120,14 @@ impl NodeDialer {
 
     async fn connect_path(
         &self,
-        tls: &ClientConfig,
+        tls: &TlsConnector,
         node: NodeId,
         path: &Path,
-    ) -> io::Result<MonitoredSocket<UnixStream>> {
-        let socket = UnixStream::connect(path).await?;
+    ) -> io::Result<ReadAheadSocket<UnixStream>> {
+        let socket = ReadAheadSocket::new(UnixStream::connect(path).await?);
         self.run_handshake(async {
-            let mut config = tls.clone();
-            config.alpn_protocols = vec![CLEARTEXT_PROTOCOL.to_vec()];
-            let stream = connect_tls(config, node, socket).await?;
+            let tls = tls.with_alpn(vec![CLEARTEXT_PROTOCOL.to_vec()]);
+            let stream = tls.connect(tls::get_node_server_name(node), socket).await?;
             request_cleartext(stream).await.map_err(mark_node_alert)
         })
         .await
@@ -138,17 +135,18 @@ impl NodeDialer {
 
     async fn connect_address(
         &self,
-        tls: &ClientConfig,
+        tls: &TlsConnector,
         node: NodeId,
         address: SocketAddr,
-    ) -> io::Result<TlsStream<MonitoredSocket>> {
+    ) -> io::Result<TlsStream<ReadAheadSocket>> {
         let socket = crate::create_socket(address)?;
         crate::open_receive_window(&socket);
         let result = timeout(CONNECT_TIMEOUT, socket.connect(address)).await;
         let socket = result.map_err(|_| create_timeout_error(CONNECT_TIMEOUT))??;
         socket.set_nodelay(true)?;
         self.run_handshake(async {
-            let mut stream = connect_tls(tls.clone(), node, socket).await?;
+            let socket = ReadAheadSocket::new(socket);
+            let mut stream = tls.connect(tls::get_node_server_name(node), socket).await?;
             // In TLS 1.3 the client's handshake ends before the server checks the client certificate.
             // Wait for the server's HTTP/2 settings, so that a rejection is reported with its alert.
             if stream.fill_buf().await.map_err(mark_node_alert)?.is_empty() {
@@ -170,15 +168,6 @@ impl NodeDialer {
         };
         result.inspect(|_| *self.handshake_timeout.lock() = MIN_HANDSHAKE_TIMEOUT)
     }
-}
-
-async fn connect_tls<S: StreamSocket>(
-    config: ClientConfig,
-    node: NodeId,
-    socket: S,
-) -> io::Result<TlsStream<MonitoredSocket<S>>> {
-    let (name, mut socket) = (tls::get_node_server_name(node), MonitoredSocket::new(socket));
-    TlsHandshake::connect(config, name, &mut socket).await?.into_stream(socket)
 }
 
 fn create_timeout_error(duration: Duration) -> io::Error {

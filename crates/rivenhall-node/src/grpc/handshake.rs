@@ -4,14 +4,15 @@ use std::io;
 use std::time::Duration;
 
 use rivenhall_api::{
-    CLEARTEXT_PROTOCOL, ClientStream, InputMonitor, MAX_HTTP2_FRAME_BYTES, MonitoredSocket,
-    StreamSocket, TlsHandshake, TlsStream, accept_cleartext,
+    CLEARTEXT_PROTOCOL, ClientStream, InputMonitor, MAX_HTTP2_FRAME_BYTES, ReadAheadSocket,
+    StreamSocket, accept_cleartext,
 };
-use rustls::ServerConfig;
 use rustls::pki_types::CertificateDer;
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::UnixStream;
 use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
 
 use super::listener::ClientSocket;
 use super::tls::ClientTls;
@@ -25,27 +26,27 @@ const UNIX_SEND_BUFFER_BYTES: usize = 1 << 20;
 pub(super) type CertificateChain = Vec<CertificateDer<'static>>;
 
 pub(super) trait AcceptedStream: ClientStream {
-    /// See [`MonitoredSocket::set_activity_monitor`].
+    /// See [`ReadAheadSocket::set_activity_monitor`].
     fn set_monitors(&mut self, input: InputMonitor, activity: InputMonitor);
 
     /// Lets one system call write a whole frame of the largest size.
     fn enable_large_frames(&mut self) {}
 }
 
-impl<S: StreamSocket> AcceptedStream for MonitoredSocket<S> {
+impl<S: StreamSocket> AcceptedStream for ReadAheadSocket<S> {
     fn set_monitors(&mut self, input: InputMonitor, activity: InputMonitor) {
         self.set_monitor(input);
         self.set_activity_monitor(activity);
     }
 }
 
-impl<S: StreamSocket> AcceptedStream for TlsStream<MonitoredSocket<S>> {
+impl<S: StreamSocket> AcceptedStream for TlsStream<ReadAheadSocket<S>> {
     fn set_monitors(&mut self, input: InputMonitor, activity: InputMonitor) {
-        self.get_mut().set_monitors(input, activity);
+        self.get_mut().0.set_monitors(input, activity);
     }
 
     fn enable_large_frames(&mut self) {
-        self.set_max_write_bytes(2 * MAX_HTTP2_FRAME_BYTES as usize);
+        self.get_mut().1.set_buffer_limit(Some(2 * MAX_HTTP2_FRAME_BYTES as usize));
     }
 }
 
@@ -66,9 +67,8 @@ pub(super) async fn accept_client(
     match socket {
         ClientSocket::Tcp(socket) => {
             socket.set_nodelay(true)?;
-            let mut socket = MonitoredSocket::new(socket);
-            let (handshake, chain) = accept_tls(&tls.tcp_config, &mut socket).await?;
-            Ok((Box::new(handshake.into_stream(socket)?), chain))
+            let (stream, chain) = accept_tls(&tls.tcp_acceptor, socket).await?;
+            Ok((Box::new(stream), chain))
         }
         ClientSocket::Unix(socket) => accept_local_client(tls, socket).await,
     }
@@ -79,30 +79,27 @@ async fn accept_local_client(
     socket: UnixStream,
 ) -> io::Result<(Box<dyn AcceptedStream>, CertificateChain)> {
     rustix::net::sockopt::set_socket_send_buffer_size(&socket, UNIX_SEND_BUFFER_BYTES)?;
-    let mut socket = MonitoredSocket::new(socket);
-    let (handshake, chain) = accept_tls(&tls.unix_config, &mut socket).await?;
-    let is_cleartext = handshake.get_connection().alpn_protocol() == Some(CLEARTEXT_PROTOCOL);
-    let stream = handshake.into_stream(socket)?;
-    if is_cleartext {
+    let (stream, chain) = accept_tls(&tls.unix_acceptor, socket).await?;
+    if stream.get_ref().1.alpn_protocol() == Some(CLEARTEXT_PROTOCOL) {
         return Ok((Box::new(accept_cleartext(stream).await?), chain));
     }
     Ok((Box::new(stream), chain))
 }
 
-async fn accept_tls(
-    config: &ServerConfig,
-    socket: &mut impl ClientStream,
-) -> io::Result<(TlsHandshake, CertificateChain)> {
-    match TlsHandshake::accept(config.clone(), socket).await {
-        Ok(handshake) => {
-            let chain = handshake.get_connection().peer_certificates().unwrap_or_default().to_vec();
-            Ok((handshake, chain))
+async fn accept_tls<S: StreamSocket>(
+    acceptor: &TlsAcceptor,
+    socket: S,
+) -> io::Result<(TlsStream<ReadAheadSocket<S>>, CertificateChain)> {
+    match acceptor.accept(ReadAheadSocket::new(socket)).into_fallible().await {
+        Ok(stream) => {
+            let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
+            Ok((stream, chain))
         }
-        Err(error) => {
+        Err((error, mut socket)) => {
             // Closing with unread input sends a reset, which can discard the TLS alert.
             let drain = async {
                 socket.shutdown().await?;
-                tokio::io::copy(socket, &mut tokio::io::sink()).await
+                tokio::io::copy(&mut socket, &mut tokio::io::sink()).await
             };
             let _ = timeout(REJECTION_DURATION, drain).await;
             Err(error)

@@ -10,6 +10,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::{RootCertStore, ServerConfig};
+use tokio_rustls::TlsAcceptor;
 
 use super::authorization::{Caller, DenialLog};
 use super::verifier_cache::CachingVerifier;
@@ -33,8 +34,8 @@ pub(super) enum AuthenticationError {
 }
 
 pub(crate) struct ClientTls {
-    pub(super) tcp_config: ServerConfig,
-    pub(super) unix_config: ServerConfig,
+    pub(super) tcp_acceptor: TlsAcceptor,
+    pub(super) unix_acceptor: TlsAcceptor,
     verifier: Arc<dyn ClientCertVerifier>,
     pub(crate) clients: ClientsFile,
     denial_log: Arc<DenialLog>,
@@ -62,7 +63,13 @@ impl ClientTls {
         config.send_tls13_tickets = 0;
         let mut unix_config = config.clone();
         unix_config.alpn_protocols.push(CLEARTEXT_PROTOCOL.to_vec());
-        Ok(Self { tcp_config: config, unix_config, verifier, clients, denial_log: Arc::default() })
+        Ok(Self {
+            tcp_acceptor: Arc::new(config).into(),
+            unix_acceptor: Arc::new(unix_config).into(),
+            verifier,
+            clients,
+            denial_log: Arc::default(),
+        })
     }
 
     /// `chain` comes from a completed handshake, which may predate a reload.

@@ -14,7 +14,7 @@ use super::datagram::Path;
 use super::error::ConnectionError;
 use super::heartbeat::Heartbeat;
 use super::send_queue::{LiveQueue, PeerSender};
-use super::tls::PeerSession;
+use super::tls::PeerStream;
 use super::{PeerEvent, Transport, reader, window, writer};
 use crate::error::NodeError;
 
@@ -37,7 +37,7 @@ pub(super) async fn run_connection(
     transport: &Arc<Transport>,
     peer: NodeId,
     byte_share: Arc<Semaphore>,
-    PeerSession { stream, datagram_secrets, .. }: PeerSession,
+    stream: PeerStream,
 ) -> ConnectionError {
     let live = Arc::<LiveQueue>::default();
     // A damaged batch takes one request for its body, and one for its certificate.
@@ -46,7 +46,7 @@ pub(super) async fn run_connection(
     let sender = PeerSender::new(transport.config.node, live.clone(), response_sender);
     transport.send_event(PeerEvent::Connected(peer, sender)).await;
 
-    let socket = match stream.get_ref().as_fd().try_clone_to_owned() {
+    let socket = match stream.get_ref().0.get_ref().as_fd().try_clone_to_owned() {
         Ok(socket) => socket.into(),
         Err(error) => return error.into(),
     };
@@ -57,7 +57,7 @@ pub(super) async fn run_connection(
         heartbeat: Mutex::new(Heartbeat::new(&transport.config.committee)),
         socket,
         batch_notify: Notify::new(),
-        datagram_path: Path::new(&transport.config, peer, datagram_secrets),
+        datagram_path: Path::new(&transport.config, peer, &stream),
     });
     if transport.config.is_remote[peer.index()] {
         transport.config.socket_options.configure_remote(&connection.socket);

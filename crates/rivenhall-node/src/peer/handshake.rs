@@ -16,7 +16,7 @@ use tokio::net::{TcpStream, lookup_host};
 
 use super::TransportConfig;
 use super::error::ConnectionError;
-use super::tls::{PeerSession, PeerStream};
+use super::tls::PeerStream;
 use super::versions::{SOFTWARE_VERSION, Versions};
 use crate::trust::Trust;
 
@@ -28,7 +28,7 @@ const FIRST_WIRE_VERSION_WITH_SOFTWARE: u32 = 5;
 const MAX_SOFTWARE_VERSION_CHARS: usize = 32;
 
 pub(super) struct AuthenticatedStream {
-    pub(super) session: PeerSession,
+    pub(super) stream: PeerStream,
     /// What the handshake used.
     pub(super) trust: Arc<Trust>,
 }
@@ -55,14 +55,14 @@ pub(super) async fn dial_peer(
             peer_tls.connect(peer, socket.await??).await
         };
         // Only one connection sends a hello, since each would replace the previous at the acceptor.
-        let mut session = race_addresses(addresses, HANDSHAKE_TIMEOUT, connect).await?;
-        write_hello(&mut session.stream, config).await?;
-        let hello = read_hello(&mut session.stream).await?;
+        let mut stream = race_addresses(addresses, HANDSHAKE_TIMEOUT, connect).await?;
+        write_hello(&mut stream, config).await?;
+        let hello = read_hello(&mut stream).await?;
         check_compatibility(peer, &hello, config)?;
         if hello.node != peer {
             return Err(ConnectionError::UnexpectedNode(hello.node));
         }
-        Ok(AuthenticatedStream { session, trust })
+        Ok(AuthenticatedStream { stream, trust })
     })
     .await
 }
@@ -74,18 +74,19 @@ pub(super) async fn accept_peer(
 ) -> Result<(NodeId, AuthenticatedStream), ConnectionError> {
     run_with_timeout(compute_timeout(config), async {
         let trust = config.trust.get_current();
-        let mut session = trust.peer_tls.accept(socket).await?;
-        let hello = read_hello(&mut session.stream).await?;
+        let mut stream = trust.peer_tls.accept(socket).await?;
+        let hello = read_hello(&mut stream).await?;
         let peer = hello.node;
         if peer >= config.node {
             return Err(ConnectionError::UnexpectedNode(peer));
         }
-        let verified = trust.peer_tls.verify_node(peer, &session.chain);
+        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+        let verified = trust.peer_tls.verify_node(peer, chain);
         verified.map_err(|error| ConnectionError::Certificate(peer, error))?;
         // An incompatible member still gets the hello, so that it can log the cause too.
-        write_hello(&mut session.stream, config).await?;
+        write_hello(&mut stream, config).await?;
         check_compatibility(peer, &hello, config)?;
-        Ok((peer, AuthenticatedStream { session, trust }))
+        Ok((peer, AuthenticatedStream { stream, trust }))
     })
     .await
 }

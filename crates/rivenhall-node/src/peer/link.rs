@@ -178,9 +178,9 @@ impl Link {
         if std::mem::take(&mut self.is_failure_logged) {
             tracing::info!(peer = %self.peer, "connected to a peer");
         }
-        let AuthenticatedStream { session, trust: initial_trust } = stream;
+        let AuthenticatedStream { stream, trust: initial_trust } = stream;
         let (peer, trust) = (self.peer, &self.transport.config.trust);
-        let chain = session.chain.clone();
+        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
         let invalidation =
             trust.wait_until_invalid(&chain, |trust| trust.peer_tls.verify_node(peer, &chain));
         let renewal = async {
@@ -189,7 +189,7 @@ impl Link {
         };
         tokio::select! {
             biased;
-            error = run_connection(&self.transport, peer, self.byte_share.clone(), session) => error,
+            error = run_connection(&self.transport, peer, self.byte_share.clone(), stream) => error,
             error = invalidation => ConnectionError::Certificate(peer, error),
             () = renewal => ConnectionError::Renewed,
         }

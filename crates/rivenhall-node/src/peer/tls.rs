@@ -4,14 +4,15 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use rivenhall_api::ReadAheadSocket;
 use rivenhall_api::tls::{create_config_builder, create_crypto_provider, get_node_server_name};
-use rivenhall_api::{TlsHandshake, TlsStream};
 use rivenhall_protocol::{Committee, NodeId};
 use rustls::client::Resumption;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, Error, RootCertStore, ServerConfig};
 use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::frame::MAX_WRITE_BYTES;
 use super::verifier::NodeVerifier;
@@ -19,36 +20,15 @@ use super::verifier::NodeVerifier;
 /// Makes a `peer_address` that names a gRPC port fail in the TLS handshake.
 const ALPN_PROTOCOL: &[u8] = b"rivenhall-peer";
 
-const DATAGRAM_EXPORTER_LABEL: &[u8] = b"EXPERIMENTAL rivenhall datagram";
+const READ_BUFFER_BYTES: usize = 128 << 10;
 
-pub(super) type PeerStream = TlsStream<TcpStream>;
-
-/// The result of a TLS handshake.
-pub(super) struct PeerSession {
-    pub(super) stream: PeerStream,
-    pub(super) chain: Vec<CertificateDer<'static>>,
-    /// For the datagrams of the dialer, and for those of the acceptor.
-    pub(super) datagram_secrets: [[u8; 32]; 2],
-}
-
-impl PeerSession {
-    fn new(handshake: TlsHandshake, socket: TcpStream) -> std::io::Result<Self> {
-        let (connection, mut datagram_secrets) = (handshake.get_connection(), [[0; 32]; 2]);
-        let output = datagram_secrets.as_flattened_mut();
-        let export = connection.export_keying_material(output, DATAGRAM_EXPORTER_LABEL, None);
-        export.expect("the handshake is complete");
-        let chain = connection.peer_certificates().unwrap_or_default().to_vec();
-        let mut stream = handshake.into_stream(socket)?;
-        stream.set_max_write_bytes(MAX_WRITE_BYTES);
-        Ok(Self { stream, chain, datagram_secrets })
-    }
-}
+pub(super) type PeerStream = TlsStream<ReadAheadSocket>;
 
 pub(crate) struct PeerTls {
     committee: Arc<Committee>,
-    server: ServerConfig,
+    acceptor: TlsAcceptor,
     /// By firm name. Each trusts only that firm's CA.
-    clients: HashMap<String, ClientConfig>,
+    connectors: HashMap<String, TlsConnector>,
     verifier: Arc<NodeVerifier>,
 }
 
@@ -62,14 +42,14 @@ impl PeerTls {
     ) -> Result<Self, Error> {
         let certified_key = CertifiedKey::from_der(chain, private_key, &create_crypto_provider())?;
         let credentials = Arc::new(SingleCertAndKey::from(certified_key));
-        let mut clients = HashMap::new();
+        let mut connectors = HashMap::new();
         for (firm, roots) in &firm_roots {
             let mut client = create_config_builder(ClientConfig::builder_with_provider)
                 .with_root_certificates(roots.clone())
                 .with_client_cert_resolver(credentials.clone());
             client.alpn_protocols = vec![ALPN_PROTOCOL.to_vec()];
             client.resumption = Resumption::disabled();
-            clients.insert(firm.clone(), client);
+            connectors.insert(firm.clone(), Arc::new(client).into());
         }
         let verifier = Arc::new(NodeVerifier::new(committee.clone(), firm_roots)?);
         let mut server = create_config_builder(ServerConfig::builder_with_provider)
@@ -77,25 +57,27 @@ impl PeerTls {
             .with_cert_resolver(credentials);
         server.alpn_protocols = vec![ALPN_PROTOCOL.to_vec()];
         server.send_tls13_tickets = 0;
-        Ok(Self { committee, server, clients, verifier })
+        Ok(Self { committee, acceptor: Arc::new(server).into(), connectors, verifier })
     }
 
     /// Succeeds only if the other end has the certificate of `peer`.
     pub(super) async fn connect(
         &self,
         peer: NodeId,
-        mut socket: TcpStream,
-    ) -> std::io::Result<PeerSession> {
-        socket.set_nodelay(true)?;
-        let config = self.clients[self.committee.firm_name(peer)].clone();
+        socket: TcpStream,
+    ) -> std::io::Result<PeerStream> {
+        let connector = &self.connectors[self.committee.firm_name(peer)];
         let name = get_node_server_name(peer);
-        PeerSession::new(TlsHandshake::connect(config, name, &mut socket).await?, socket)
+        let mut stream = connector.connect(name, prepare_socket(socket)?).await?;
+        stream.get_mut().1.set_buffer_limit(Some(MAX_WRITE_BYTES));
+        Ok(stream.into())
     }
 
     /// The other end is some member. [`Self::verify_node`] checks the ID that it then states.
-    pub(super) async fn accept(&self, mut socket: TcpStream) -> std::io::Result<PeerSession> {
-        socket.set_nodelay(true)?;
-        PeerSession::new(TlsHandshake::accept(self.server.clone(), &mut socket).await?, socket)
+    pub(super) async fn accept(&self, socket: TcpStream) -> std::io::Result<PeerStream> {
+        let mut stream = self.acceptor.accept(prepare_socket(socket)?).await?;
+        stream.get_mut().1.set_buffer_limit(Some(MAX_WRITE_BYTES));
+        Ok(stream.into())
     }
 
     /// Checks that `chain` identifies `node`, which must be a member.
@@ -104,6 +86,11 @@ impl PeerTls {
             chain.split_first().ok_or(Error::NoCertificatesPresented)?;
         self.verifier.verify_node(node, end_entity, intermediates, UnixTime::now())
     }
+}
+
+fn prepare_socket(socket: TcpStream) -> std::io::Result<ReadAheadSocket> {
+    socket.set_nodelay(true)?;
+    Ok(ReadAheadSocket::with_capacity(READ_BUFFER_BYTES, socket))
 }
 
 #[cfg(test)]

@@ -113,10 +113,11 @@ struct MockPath {
 impl MockPath {
     fn new(socket: UdpSocket, connection: &MockConnection) -> Self {
         let TlsStream::Client(stream) = &connection.stream else { panic!("the mock must dial") };
-        let label = b"EXPERIMENTAL rivenhall datagram";
-        let secrets = stream.get_ref().1.export_keying_material([0; 64], label, None).unwrap();
-        let [send_key, receive_key] = [&secrets[..32], &secrets[32..]]
-            .map(|secret| LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, secret).unwrap()));
+        let [send_key, receive_key] = [0, TESTED_NODE].map(|sender| {
+            let (label, context) = (b"EXPERIMENTAL rivenhall datagram", sender.to_be_bytes());
+            let secret = stream.get_ref().1.export_keying_material([0; 32], label, Some(&context));
+            LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, &secret.unwrap()).unwrap())
+        });
         Self { socket, send_key, receive_key }
     }
 

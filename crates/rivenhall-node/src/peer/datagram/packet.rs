@@ -6,7 +6,11 @@
 use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bytes::{Buf, BufMut, Bytes};
 use rivenhall_protocol::{NodeId, Packet};
+use tokio_rustls::TlsStream;
 
+use crate::peer::tls::PeerStream;
+
+const EXPORTER_LABEL: &[u8] = b"EXPERIMENTAL rivenhall datagram";
 const TAG_BYTES: usize = 16;
 /// What a datagram adds to its fragment.
 pub(super) const OVERHEAD_BYTES: usize = NONCE_LEN + Packet::HEADER_BYTES + TAG_BYTES;
@@ -24,7 +28,20 @@ pub(super) struct PacketKey {
 }
 
 impl PacketKey {
-    pub(super) fn new(sender: NodeId, secret: [u8; 32]) -> Self {
+    pub(super) fn export(stream: &PeerStream, sender: NodeId) -> Self {
+        let context = Some(&sender.0.to_be_bytes()[..]);
+        let secret = match stream {
+            TlsStream::Client(stream) => {
+                stream.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, context)
+            }
+            TlsStream::Server(stream) => {
+                stream.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, context)
+            }
+        };
+        Self::new(sender, secret.expect("the handshake is complete"))
+    }
+
+    fn new(sender: NodeId, secret: [u8; 32]) -> Self {
         let key = UnboundKey::new(&CHACHA20_POLY1305, &secret).expect("the key has 32 bytes");
         Self { sender, key: LessSafeKey::new(key) }
     }

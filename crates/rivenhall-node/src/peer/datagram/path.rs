@@ -23,6 +23,7 @@ use crate::peer::connection::Connection;
 use crate::peer::error::ConnectionError;
 use crate::peer::reader::{MAX_BUNDLE_LENGTH, pass_messages};
 use crate::peer::socket::read_statistics;
+use crate::peer::tls::PeerStream;
 use crate::peer::{PeerEvent, TransportConfig};
 
 /// More than a connection to a stopped peer lasts for.
@@ -77,13 +78,12 @@ impl Path {
     pub(in crate::peer) fn new(
         config: &TransportConfig,
         peer: NodeId,
-        secrets: [[u8; 32]; 2],
+        stream: &PeerStream,
     ) -> Option<Self> {
         let queue = config.endpoint.queues[peer.index()]
             .clone()
             .filter(|_| config.interceptor.is_none())?;
-        // The node with the lower ID has dialed.
-        let key = PacketKey::new(config.node, secrets[usize::from(config.node > peer)]);
+        let key = PacketKey::export(stream, config.node);
         Some(Self {
             endpoint: config.endpoint.clone(),
             queue,
@@ -91,7 +91,7 @@ impl Path {
             token: rand::random(),
             breaker: Mutex::default(),
             sender: Sender { key, next_number: 0, address: None, max_fragment_bytes: 0 }.into(),
-            receive_key: PacketKey::new(peer, secrets[usize::from(peer > config.node)]),
+            receive_key: PacketKey::export(stream, peer),
         })
     }
 
