@@ -12,13 +12,14 @@ use parking_lot::Mutex;
 use rivenhall_protocol::SharedCommittee;
 use rustls::{CertificateError, ClientConfig};
 use tokio::time::Instant;
+use tokio_rustls::TlsConnector;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Request, Status};
 
-use crate::input_monitor::{InputMonitor, KEEPALIVE_INTERVAL};
+use crate::input_monitor::InputMonitor;
 use crate::monitored_channel::MonitoredChannel;
 use crate::node_dialer::{NodeAlert, NodeDialer};
 use crate::proto::broadcast_service_client::BroadcastServiceClient;
@@ -59,7 +60,7 @@ pub struct Connector {
 }
 
 struct Credentials {
-    config: Arc<ClientConfig>,
+    connector: TlsConnector,
     /// Taken before the files were parsed, so that a concurrent change causes another reload.
     file_hash: u64,
 }
@@ -108,7 +109,7 @@ impl Connector {
         // A node refuses a certificate without a client name, and says why.
         let client_name = tls::find_client_name(&chain[0]).unwrap_or_default();
         let tls =
-            Arc::new(Mutex::new(Credentials { config: load_tls(&profile, firm)?, file_hash }));
+            Arc::new(Mutex::new(Credentials { connector: load_tls(&profile, firm)?, file_hash }));
         Ok(Self {
             committee: SharedCommittee::new(committee.into()),
             firm: firm.name.clone(),
@@ -168,6 +169,11 @@ impl Connector {
         self.dialer.is_reachable(endpoint).await
     }
 
+    /// Tells a node with a long queue of handshakes from a paused one. The caller sets the timeout.
+    pub async fn is_running(&self, endpoint: &NodeEndpoint) -> bool {
+        self.dialer.is_running(endpoint).await.unwrap_or(false)
+    }
+
     /// After calls that began at `start_time` have timed out, returns whether a slow lookup of a host
     /// name may be the cause. If so, that lookup has ended.
     pub async fn wait_for_slow_lookup(&self, start_time: Instant) -> bool {
@@ -179,6 +185,7 @@ impl Connector {
         endpoint: &NodeEndpoint,
     ) -> Result<MonitoredChannel, ConnectError> {
         let monitor = InputMonitor::new(PROBE_BYTES_PER_NODE * self.committee.size() as u64);
+        let monitor = if self.endpoints().len() == 1 { monitor.for_single_node() } else { monitor };
         let arguments = (self.clone(), endpoint.clone(), monitor.clone());
         let connector = tower::service_fn(move |_| {
             let (connector, endpoint, monitor) = arguments.clone();
@@ -195,7 +202,7 @@ impl Connector {
             .initial_stream_window_size(RESPONSE_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_frame_size(transport::MAX_HTTP2_FRAME_BYTES)
-            .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
+            .http2_keep_alive_interval(monitor.keepalive_interval)
             .keep_alive_timeout(PING_TIMEOUT)
             .keep_alive_while_idle(true)
             .connect_with_connector(connector)
@@ -204,11 +211,11 @@ impl Connector {
             .map_err(|error| self.classify_error(endpoint.clone(), &error))
     }
 
-    fn reload_tls(&self) -> Arc<ClientConfig> {
+    fn reload_tls(&self) -> TlsConnector {
         let (mut tls, file_hash) = (self.tls.lock(), hash_credential_files(&self.profile));
         // Parsing takes several times the CPU time of a handshake.
         if file_hash == tls.file_hash {
-            return tls.config.clone();
+            return tls.connector.clone();
         }
         let path = &self.profile.committee;
         // Only the firm's authority is needed, and validating every node's key is slow.
@@ -219,10 +226,10 @@ impl Connector {
             load_tls(&self.profile, firm.ok_or_else(create_error)?)
         });
         match result {
-            Ok(config) => *tls = Credentials { config, file_hash },
+            Ok(connector) => *tls = Credentials { connector, file_hash },
             Err(error) => tracing::warn!("keeping the previous TLS credentials: {error}"),
         }
-        tls.config.clone()
+        tls.connector.clone()
     }
 
     fn classify_error(
@@ -316,7 +323,7 @@ fn hash_credential_files(profile: &Profile) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one(paths.map(|path| std::fs::read(path).ok()))
 }
 
-fn load_tls(profile: &Profile, firm: &FirmEntry) -> Result<Arc<ClientConfig>, FileError> {
+fn load_tls(profile: &Profile, firm: &FirmEntry) -> Result<TlsConnector, FileError> {
     let root_store = firm
         .parse_root_store()
         .map_err(|error| FileError::new_invalid(&profile.committee, error))?;
@@ -330,5 +337,5 @@ fn load_tls(profile: &Profile, firm: &FirmEntry) -> Result<Arc<ClientConfig>, Fi
             FileError::new_invalid(&profile.key, reason)
         })?;
     config.alpn_protocols = vec![b"h2".to_vec()];
-    Ok(Arc::new(config))
+    Ok(Arc::new(config).into())
 }

@@ -39,7 +39,7 @@ use self::queries::QueryRunner;
 use self::stage_trace::StageTrace;
 use crate::error::NodeError;
 use crate::moderation;
-use crate::peer::{LATE_INPUT_DELAY, PeerEvent, PeerInputs, PeerSender, ReceivedMessage};
+use crate::peer::{PeerEvent, PeerInputs, PeerSender, ReceivedMessage};
 use crate::supervisor::Supervisor;
 
 /// Inputs per channel and iteration: a batch and an ack from each of 128 peers share one `advance`,
@@ -51,6 +51,7 @@ pub(crate) struct Engine {
     /// The replica's time is the duration since this instant.
     clock_origin: Instant,
     log: Log,
+    store: StoreReader,
     query_runner: QueryRunner,
     /// Run on the blocking pool. The replica bounds their number.
     queries: FuturesUnordered<JoinHandle<Answer>>,
@@ -94,7 +95,8 @@ impl Engine {
             replica,
             clock_origin: handle.clock_origin,
             log,
-            query_runner: QueryRunner::new(store, supervisor.clone()),
+            query_runner: QueryRunner::new(store.clone(), supervisor.clone()),
+            store,
             queries: FuturesUnordered::new(),
             supervisor,
             maintenance,
@@ -157,10 +159,12 @@ impl Engine {
             self.replica.advance(self.clock_origin.elapsed());
             let commit_deadline = self.log.submit_records(&mut self.replica);
             self.route_outputs();
+            let stall_deadline = self.log.show_unsynced(&mut self.replica, &self.store);
             self.publish_readiness();
 
             let deadline = self.clock_origin + self.replica.poll_timeout();
-            let deadline = commit_deadline.map_or(deadline, |it| it.min(deadline));
+            let deadline =
+                commit_deadline.into_iter().chain(stall_deadline).fold(deadline, Instant::min);
             if deadline != timer.deadline() {
                 timer.as_mut().reset(deadline);
             }
@@ -191,9 +195,6 @@ impl Engine {
                 self.replica.handle_disconnected(peer);
             }
             PeerEvent::RoundTrip(peer, duration) => self.replica.handle_round_trip(peer, duration),
-            PeerEvent::SlowFrame(peer) => {
-                self.replica.handle_late_input(self.clock_origin.elapsed(), peer);
-            }
             PeerEvent::Overhead { peer, size_bytes } => {
                 self.received_bytes[peer.index()].fetch_add(size_bytes, Ordering::Relaxed);
             }
@@ -210,9 +211,6 @@ impl Engine {
             let old_index = self.replica.durable_state().last_index();
             let queue_delay = self.clock_origin + now - received.expected_at;
             self.replica.handle_queue_delay(received.peer, queue_delay);
-            if queue_delay >= LATE_INPUT_DELAY {
-                self.replica.handle_late_input(now, received.peer);
-            }
             self.replica.handle_message(now, received.peer, received.message);
             let index = self.replica.durable_state().last_index();
             if index > old_index && self.replica.is_log_busy() {

@@ -66,10 +66,11 @@ pub(super) struct SubscribeStream {
 
 impl SubscribeStream {
     pub(super) fn new(
-        service: NodeService,
+        mut service: NodeService,
         request: &SubscribeRequest,
         caller: &Caller,
     ) -> Result<Self, Status> {
+        service.store = service.store.to_live();
         let mut cursor = service.decode_cursor(&request.cursor).map_err(reject_input)?;
         let patterns = &request.subject_patterns;
         if patterns.len() > MAX_SUBJECT_PATTERNS {
@@ -203,6 +204,15 @@ impl SubscribeStream {
         }
         if self.send_cached_batches(&response, responses, max_bytes).await {
             return Ok(());
+        }
+        let registration = self.registration.as_ref().filter(|_| self.subscription.is_some());
+        if let Some(read) = registration.and_then(Registration::create_match_read) {
+            let is_slow = start_read_timer();
+            read_filtered(&self.service, responses, true, read).await?;
+            self.was_read_slow = is_slow();
+            if self.send_cached_batches(&response, responses, max_bytes).await {
+                return Ok(());
+            }
         }
         let (cursor, mut opened) = (self.cursor.clone(), self.subscription.take());
         let (view, until) = (self.view.clone(), self.until.clone());

@@ -72,9 +72,6 @@ const MEMBER_METRICS: &[Definition<MemberReport>] = &[
         |it| it.blocker.as_ref().map_or(0.0, |blocker| blocker.duration_s as f64)),
     ("chain_conflicts", Counter, "Messages that reuse a producer sequence for other content",
         |it| it.conflict_count as f64),
-    ("chain_needed_digests", Gauge, "Digests kept to detect duplicates",
-        |it| it.needed_digest_count as f64),
-    ("chain_needed_digests_limit", Gauge, "The limit on them", |it| it.needed_digest_limit as f64),
     ("chain_producers", Gauge, "Producers that have not expired", |it| it.producer_count as f64),
     ("chain_producers_limit", Gauge, "The limit on them", |it| it.producer_limit as f64),
 ];

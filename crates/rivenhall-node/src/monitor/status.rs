@@ -124,7 +124,7 @@ impl Monitor {
             lag_ms: lag.map(|lag| lag.as_millis() as u64),
             disk_stalled: staleness == Some(Staleness::DiskStalled),
             // The store has only durable deliveries (B5), unlike the replica.
-            delivered: encode_cursor(&store.get_delivered_cursor()),
+            delivered: encode_cursor(&store.to_live().get_delivered_cursor()),
             ..Default::default()
         }
     }
@@ -197,7 +197,6 @@ impl Monitor {
                 duration_s: round_to_seconds(*blocked_duration),
                 waiting_for: blocker.to_string(),
             }),
-            needed_digests: encode_usage(LimitKind::NeededDigests),
             producers: encode_usage(LimitKind::Producers),
         }
     }

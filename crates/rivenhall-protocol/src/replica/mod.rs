@@ -72,7 +72,6 @@ use crate::types::range::RangeResponse;
 use crate::types::submission::Submission;
 use crate::types::traffic::{TrafficCounters, TrafficKind};
 use crate::wire::PeerMessage;
-use crate::wire::number_check::NumberCheck;
 use crate::wire::recovery_message::RecoveryMessage;
 use crate::wire::snapshot_message::SnapshotMessage;
 
@@ -135,14 +134,14 @@ impl Replica {
             outbox: Outbox::new(&state),
             peers: Peers::new(topology.clone(), committee),
             intake: Intake::new(committee),
-            batcher: Batcher::new(settings.max_queued_bytes, topology.has_relays(), nonce, &state),
+            batcher: Batcher::new(settings.max_queued_bytes, topology.has_relays()),
             tally: Tally::new(committee),
             postponement: Postponement::default(),
             timing: TimingConfig::new(pacer.sustained_interval(), committee),
             pacer,
             acker: Acker::default(),
             disseminator: Disseminator::new(topology),
-            recovery: Recovery::new(nonce),
+            recovery: Recovery::new(nonce, &state),
             takeovers: Takeovers::new(nonce, &state),
             retention: Retention::default(),
             freshness: FreshnessTracker::new(nonce),
@@ -201,6 +200,7 @@ impl Replica {
         }
         // A probe starts no scan.
         if let PeerMessage::Probe(probe) = message {
+            self.recovery.handle_probe(peer, &probe);
             return self.freshness.prober.handle_probe(now, peer, probe, state.committee());
         }
         // The same holds for this periodic notice.
@@ -233,6 +233,7 @@ impl Replica {
                     && !batch.header().is_handover() => {}
             PeerMessage::Batch(batch) => {
                 self.recovery.handle_batch(&batch);
+                self.batcher.handle_peer_batch(now, &batch, state);
                 self.handle_peer_batch(now, peer, &batch);
             }
             PeerMessage::Ack(ack) if ack.signer() == state.node() => {
@@ -247,9 +248,6 @@ impl Replica {
                     self.peers.handle_new_ack(now, ack.signer());
                     self.pacer.throttle.handle_ack(now, &ack);
                     self.recovery.handle_new_ack(ack.signer(), state);
-                    let capacity_bytes = outbox.space.get_capacity_bytes();
-                    let order = &mut outbox.space.unsent_batch_order;
-                    order.handle_peer_ack(capacity_bytes, &self.tally, state);
                 }
                 self.disseminator.handle_ack(peer, &ack, is_new, create_view!(self, now), outbox);
             }
@@ -262,11 +260,6 @@ impl Replica {
                     self.tally.insert_delivered(peer, &proof.progress.delivered);
                 }
                 self.recovery.handle_message(now, peer, message, &self.tally, state, outbox);
-            }
-            // D6: a node that cannot sign yet may have forgotten acks (S2).
-            PeerMessage::NumberCheck(NumberCheck::Request { .. }) if !self.recovery.can_sign() => {}
-            PeerMessage::NumberCheck(check) => {
-                self.batcher.handle_check(now, peer, check, state, outbox)
             }
             PeerMessage::Probe(_) | PeerMessage::DiskCapacity(_) | PeerMessage::Link(_) => {}
             PeerMessage::Certificate(certificate) => {
@@ -350,7 +343,6 @@ impl Replica {
     pub fn handle_disconnected(&mut self, peer: NodeId) {
         self.peers[peer].is_connected = false;
         self.freshness.handle_disconnected(peer);
-        self.batcher.handle_disconnected(peer);
         self.disseminator.reset_peer(peer);
         self.update_producer_limit();
     }
@@ -367,11 +359,6 @@ impl Replica {
     /// Reports how much longer than on an idle connection the next message from `peer` has taken.
     pub fn handle_queue_delay(&mut self, peer: NodeId, queue_delay: Duration) {
         self.peers.handle_queue_delay(peer, queue_delay);
-    }
-
-    /// D6: reports that bytes from `peer` are arriving, but long after it has sent them.
-    pub fn handle_late_input(&mut self, now: Duration, peer: NodeId) {
-        self.batcher.handle_late_input(now, peer, &self.state);
     }
 
     /// C2: reports that a live subscriber is `lag` behind this node's deliveries.
@@ -422,7 +409,6 @@ impl Replica {
     /// D1: moves the expiry time of unnamed producers forward. An idle node needs this too.
     pub fn handle_wall_clock(&mut self, now: Duration, unix_ms: u64) {
         self.freshness.prober.unix_ms = Some(unix_ms);
-        self.batcher.handle_wall_clock(now, unix_ms);
         // An expiry cannot be undone, so a clock that is ahead of the peers' does not count.
         let peer_unix_ms =
             self.freshness.prober.compute_peer_unix_ms(self.state.committee().max_faulty());
@@ -561,6 +547,7 @@ impl Replica {
         }
         retention::shares::follow_quorums(&self.tally, &self.state, &mut self.outbox);
         self.deliver_batches(now);
+        self.recovery.start_barrier.advance(&self.state);
         let tables = (&self.peers, &self.tally, &self.intake);
         if let Some(announcement) =
             self.recovery.advance(now, &self.key, tables, &mut self.state, &mut self.outbox)
@@ -586,7 +573,6 @@ impl Replica {
             self.deliver_batches(now);
             self.advance_epochs(now);
         }
-        self.batcher.flush_outputs(now, &self.tally, &self.state, &mut self.outbox);
         self.confirm_deliveries();
         self.outbox.confirmations.update_stall(now);
         self.snapshots.advance(&self.retention.report, create_view!(self, now), &mut self.outbox);
@@ -603,6 +589,7 @@ impl Replica {
         if self.status_view().get_freshness().staleness.is_none() {
             self.snapshots.handle_current();
         }
+        self.batcher.handle_probe_time(now, self.freshness.prober.confirmed_at);
         let acker = self.recovery.can_sign().then_some(self.acker.timeout);
         let timeouts = [
             self.timeout,
@@ -627,8 +614,8 @@ impl Replica {
             let is_current = self.is_current(now);
             let demand = Demand {
                 now,
-                holders: self.retention.list_holding_siblings(&self.peers, &self.state),
-                awaited_siblings: self.batcher.awaited_siblings(),
+                holder: Retention::find_holding_sibling(&self.peers, &self.state),
+                awaited_owners: self.batcher.list_awaited_owners(now, &self.state),
                 is_current,
                 peers: &self.peers,
                 tally: &self.tally,
@@ -669,7 +656,7 @@ impl Replica {
                 .deliver_batches(self.recovery.recent_announcers());
             has_input = self.store_ranges(now);
         }
-        self.batcher.issue_receipts(now, &self.state, &mut self.outbox);
+        self.batcher.issue_receipts(&self.state, &mut self.outbox);
         self.confirm_deliveries();
     }
 
@@ -680,7 +667,7 @@ impl Replica {
         confirmation::confirm_deliveries(own_report, announcers, tally, state, outbox);
     }
 
-    /// R5: handles the parts of downloaded ranges like live messages, so that B5 and D3 apply to them.
+    /// R5: handles the parts of downloaded ranges like live messages, so that B5 applies to them.
     /// Returns whether any was stored.
     fn store_ranges(&mut self, now: Duration) -> bool {
         let initial_index = self.state.last_index();
@@ -714,11 +701,13 @@ impl Replica {
     fn sign_batches_and_ack(&mut self, now: Duration) -> bool {
         let outage = self.status_view().find_outage();
         self.batcher.is_log_complete = self.phase() == Phase::Active;
+        self.batcher.may_transfer = self.recovery.can_sign() && self.state.is_own_chain_open();
         let Self { key, state, outbox, pacer, tally, .. } = self;
         if self.peers.topology.has_relays() && pacer.batch_interval() <= pacer.ack_interval() {
             self.batcher.align_with_ack(self.acker.extended_at, pacer);
         }
         self.batcher.advance(now, pacer, outage, key, state, outbox);
+        self.freshness.prober.is_requested |= self.batcher.take_probe_request();
         let last_index = state.last_index();
         // S2
         if self.recovery.can_sign() {
@@ -754,6 +743,21 @@ impl Replica {
         self.outbox.poll_record()
     }
 
+    /// B11: the next unsynced batches, deliveries and confirmations that subscribers may read. A driver
+    /// needs them only while its log is slow.
+    pub fn poll_reported_records(&mut self) -> Vec<(LogIndex, Record)> {
+        let Self { recovery, tally, state, outbox, .. } = self;
+        // S8 does not apply to a start with an empty log.
+        if outbox.durable_index() == LogIndex(0) {
+            return Vec::new();
+        }
+        let (own_report, announcers) =
+            (recovery.get_own_report(state), recovery.recent_announcers());
+        outbox.unsynced_deliveries.take_reported(|chain, height| {
+            tally.has_reports((chain, height), false, own_report, announcers, state)
+        })
+    }
+
     /// The next output whose preceding records are durable.
     pub fn poll_output(&mut self) -> Option<Output> {
         self.outbox.poll_output()
@@ -767,7 +771,7 @@ impl Replica {
     /// While the log is this far behind, a driver should read only a bounded amount more from each
     /// peer, so that one flooding chain cannot make the log backlogged for all.
     pub fn is_log_busy(&self) -> bool {
-        self.outbox.unsynced_bytes() >= outbox::CHAIN_UNSYNCED_BYTES
+        self.outbox.is_busy()
     }
 
     pub fn phase(&self) -> Phase {

@@ -3,19 +3,20 @@
 
 mod chain;
 mod confirmation;
-pub(crate) mod copies;
 mod governance;
+pub(crate) mod legacy;
 pub(crate) mod logged_ack;
+mod owner_table;
+pub(crate) mod owners;
+mod ownership;
 pub(crate) mod paged_map;
+mod producer_limits;
 pub(crate) mod producers;
 pub(crate) mod record;
 mod recovery;
-pub(crate) mod redelivery;
 mod release;
 mod rules;
 mod settlement;
-mod siblings;
-mod upgrade;
 mod writers;
 
 use std::sync::Arc;
@@ -23,9 +24,11 @@ use std::sync::Arc;
 pub(crate) use self::chain::compute_cost;
 pub(crate) use self::chain::{Chain, PendingBatch};
 pub use self::confirmation::{ConfirmedCursor, EarlyCursor};
-use self::copies::CopySearch;
 pub use self::governance::GovernanceRecord;
 use self::governance::{EpochState, GovernanceState};
+use self::legacy::copies::CopySearch;
+use self::owners::Owners;
+use self::ownership::PendingTransfers;
 use self::record::{Delivery, Record};
 pub use self::recovery::RecoveryRecord;
 use self::recovery::RecoveryState;
@@ -57,9 +60,13 @@ pub struct DurableState {
     release: Release,
     recovery: RecoveryState,
     writers: WriterState,
+    owners: Owners,
+    pending_transfers: PendingTransfers,
     confirmed: ConfirmedCursor,
     early: EarlyCursor,
     unsettled: UnsettledChains,
+    /// U4: by chain, the highest batch that may precede the upgrade. `None` before this release's first ack.
+    max_legacy_heights: Option<Position>,
     governance: GovernanceState,
     epochs: EpochState,
     /// D3: not durable, because a pending batch repeats its search after a restart.
@@ -80,9 +87,12 @@ impl DurableState {
             chains,
             recovery: RecoveryState::default(),
             writers: WriterState::default(),
+            owners: Owners::new(&committee),
+            pending_transfers: PendingTransfers::default(),
             confirmed: ConfirmedCursor::default(),
             early: EarlyCursor::default(),
             unsettled: UnsettledChains::new(),
+            max_legacy_heights: None,
             governance: GovernanceState::default(),
             epochs: EpochState { entered_epoch: committee.epoch(), ..EpochState::default() },
             new_searches: Vec::new(),
@@ -102,9 +112,12 @@ impl DurableState {
             release,
             recovery,
             writers,
+            owners,
+            pending_transfers,
             confirmed,
             early,
             unsettled,
+            max_legacy_heights,
             governance,
             epochs,
         } = self;
@@ -112,7 +125,8 @@ impl DurableState {
             CHECKPOINT_MARKER,
             (node, last_index, ack_counter, producer_expiry_unix_ms, chains, release, recovery),
             (confirmed, &release.resumed_consumers, early, unsettled),
-            (&recovery.witnessed_forks, &recovery.max_legacy_heights, writers),
+            (&recovery.witnessed_forks, max_legacy_heights, writers),
+            (owners, pending_transfers),
             (governance, epochs, committee.list_successions()),
         ))
     }
@@ -125,6 +139,8 @@ impl DurableState {
             fields;
         committee.check_member(node)?;
         let mut state = Self {
+            owners: Owners::new(&committee),
+            pending_transfers: PendingTransfers::default(),
             committee,
             node,
             last_index,
@@ -137,6 +153,7 @@ impl DurableState {
             confirmed: ConfirmedCursor::default(),
             early: EarlyCursor::default(),
             unsettled: UnsettledChains::new(),
+            max_legacy_heights: None,
             governance: GovernanceState::default(),
             epochs: EpochState::default(),
             new_searches: Vec::new(),
@@ -153,12 +170,16 @@ impl DurableState {
                 unsettled,
                 governance,
                 epochs,
+                max_legacy_heights,
+                owners,
+                pending_transfers,
                 ..
             } = &mut state;
             let successions: Vec<_>;
             (
                 (*confirmed, release.resumed_consumers, *early, *unsettled),
-                (recovery.witnessed_forks, recovery.max_legacy_heights, *writers),
+                (recovery.witnessed_forks, *max_legacy_heights, *writers),
+                (*owners, *pending_transfers),
                 (*governance, *epochs, successions),
             ) = codec::decode(trailer)?;
             for succession in successions.iter().skip(state.committee.epoch() as usize) {
@@ -188,15 +209,13 @@ impl DurableState {
     pub fn apply(&mut self, record: &Record) {
         self.last_index.0 += 1;
         let index = self.last_index;
-        if matches!(record, Record::Confirmation(_)) && !self.confirmed.is_recorded() {
-            self.apply_upgrade();
-        }
         self.confirmed.apply_record(record);
         self.early.apply_record(record);
         match record {
             Record::Batch(batch) => {
                 let sender = batch.header().sender;
                 self.chains[sender.index()].append(batch, index);
+                self.pending_transfers.insert_batch(batch);
                 // Admission has checked all of B3 for the node's own batches.
                 if !self.is_recovering() && self.is_above_signed_tip(batch.header()) {
                     self.writers.signed_tip = batch.header().tip();
@@ -206,6 +225,9 @@ impl DurableState {
             Record::Ack(ack) => {
                 (self.writers.signing_incarnation, self.ack_counter) = ack.statement.version();
                 self.ack_tips(ack.tips.iter_tips());
+                if !ack.statement.is_legacy() {
+                    self.limit_legacy_heights();
+                }
             }
             Record::PeerAck(ack) => self.recovery.insert_peer_ack(&ack.statement),
             Record::Quorum(quorum) => {
@@ -223,12 +245,9 @@ impl DurableState {
             Record::Delivery(delivery) => self.deliver_next(delivery),
             Record::Confirmation(_) | Record::Showing(_) => {}
             Record::Skip(skip) => {
-                let is_own_firm =
-                    self.committee.get_firm_of(self.node).contains(&skip.header.sender);
-                // D4: the opening that ends a recovery depends on the skipped batches anyway.
-                let needs_empty_batch = is_own_firm && !self.is_recovering();
-                self.chains[skip.header.sender.index()].apply_skip(skip, needs_empty_batch);
-                self.apply_horizons(skip.header.sender);
+                self.merge_owners(skip);
+                self.chains[skip.header.sender.index()].apply_skip(skip);
+                self.remove_expired_producers(skip.header.sender);
                 self.update_settlement(skip.header.sender);
                 self.release.handle_skip(&self.chains);
             }
@@ -256,11 +275,12 @@ impl DurableState {
         let chain = &mut self.chains[delivery.chain.index()];
         let batch = chain.deliver_next();
         chain.conflict_count += delivery.conflict_count;
-        chain.producers.insert_batch(&self.committee, delivery.height, &delivery.producers);
+        chain.producers.insert_batch(&delivery.producers);
         if delivery.message_count > 0 {
             chain.last_message_height = delivery.height;
         }
-        self.apply_horizons(delivery.chain);
+        self.apply_ownership(&batch);
+        self.remove_expired_producers(delivery.chain);
         self.update_settlement(delivery.chain);
         self.release.handle_delivery(&batch);
     }
@@ -280,7 +300,7 @@ impl DurableState {
         let parts =
             self.chains.iter().map(|chain| (chain.delivered.clone(), chain.producers.clone()));
         let (headers, producers) = parts.unzip();
-        Snapshot { headers: SnapshotHeaders(headers), producers }
+        Snapshot { headers: SnapshotHeaders(headers), producers, owners: self.owners.clone() }
     }
 
     #[inline]

@@ -16,6 +16,7 @@ use crate::types::header::{Header, HeaderFields, SignedHeader};
 use crate::types::message::{FingerprintBatch, Message, RawMessage};
 use crate::types::opening::Opening;
 use crate::types::summary::{Summary, SummaryBuilder};
+use crate::types::token::{TokenChanges, TokenTransfers};
 use crate::wire::codec;
 
 pub(crate) const SALT_BYTES: usize = size_of::<Digest>();
@@ -54,7 +55,23 @@ impl Batch {
         if header.is_opening() {
             let opening = Some(Arc::new(Opening::decode(&self, committee)?));
             let (summary, fingerprints) = Default::default();
-            return Ok(VerifiedBatch { batch: self, summary, fingerprints, opening });
+            return Ok(VerifiedBatch {
+                batch: self,
+                summary,
+                fingerprints,
+                opening,
+                token_changes: None,
+            });
+        } else if header.is_control() {
+            let token_changes = Some(Arc::new(TokenChanges::decode(&self, committee)?));
+            let (summary, fingerprints, opening) = Default::default();
+            return Ok(VerifiedBatch {
+                batch: self,
+                summary,
+                fingerprints,
+                opening,
+                token_changes,
+            });
         }
 
         let firm = committee.firm_name(header.sender);
@@ -67,7 +84,7 @@ impl Batch {
         let fingerprints: Arc<[_]> = fingerprints.compute_fingerprints(firm).collect();
         let body_digest = merkle::compute_root(hash_leaves(&self.body, &fingerprints));
         check(body_digest == header.body_digest, "its digest differs from body_digest")?;
-        Ok(VerifiedBatch { batch: self, summary, fingerprints, opening: None })
+        Ok(VerifiedBatch { batch: self, summary, fingerprints, opening: None, token_changes: None })
     }
 
     /// Decodes the body, and shows each message with its encoding to `inspect_message` first.
@@ -97,6 +114,7 @@ pub struct VerifiedBatch {
     pub(crate) summary: Arc<Summary>,
     pub(crate) fingerprints: Arc<[Digest]>,
     pub(crate) opening: Option<Arc<Opening>>,
+    pub(crate) token_changes: Option<Arc<TokenChanges>>,
 }
 
 impl VerifiedBatch {
@@ -129,12 +147,19 @@ impl VerifiedBatch {
         &self.fingerprints
     }
 
+    /// O3: `None` unless this is a control batch.
+    pub fn token_transfers(&self) -> Option<&TokenTransfers> {
+        Some(&self.token_changes.as_ref()?.transfers)
+    }
+
     /// What the batch counts against a window (B2) or a buffer (R4). A requirement of 17 encoded
     /// bytes takes over 100 in memory, so the body alone would not bound what a liar can pin.
     pub(crate) fn weight_bytes(&self) -> usize {
         const SUMMARY_ENTRY_BYTES: usize = 1024;
+        const TRANSFER_BYTES: usize = 256;
         let entry_count = self.summary.runs.len() + self.summary.requirements.len();
-        self.body().len().max(entry_count * SUMMARY_ENTRY_BYTES)
+        let transfer_bytes = self.token_transfers().map_or(0, |it| it.len() * TRANSFER_BYTES);
+        self.body().len().max(entry_count * SUMMARY_ENTRY_BYTES + transfer_bytes)
     }
 
     /// The salt of each message, and the tree whose root is the body digest.
@@ -210,7 +235,13 @@ impl BatchBuilder {
         let summary = batch
             .summarize(committee, |_, _| Ok(()))
             .expect("admitted messages form a well-formed body");
-        VerifiedBatch { batch, summary, fingerprints: self.fingerprints.into(), opening: None }
+        VerifiedBatch {
+            batch,
+            summary,
+            fingerprints: self.fingerprints.into(),
+            opening: None,
+            token_changes: None,
+        }
     }
 }
 

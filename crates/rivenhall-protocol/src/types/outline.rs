@@ -12,6 +12,7 @@ use crate::types::chain_vector::Position;
 use crate::types::header::SignedHeader;
 use crate::types::ids::{Height, NodeId, Sequence};
 use crate::types::summary::ProducerRun;
+use crate::types::token::TokenTransfers;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Outline {
@@ -46,8 +47,8 @@ impl Outline {
         Self::get_max_bytes(self.runs.len().max(self.fingerprints.len()))
     }
 
-    pub(crate) fn get_fingerprint(&self, sequence: Sequence) -> Digest {
-        self.fingerprints[(sequence.0 - self.runs[0].first_sequence.0) as usize]
+    pub(crate) fn get_fingerprint(&self, sequence: Sequence) -> Option<&Digest> {
+        self.fingerprints.get((sequence.0 - self.runs[0].first_sequence.0) as usize)
     }
 
     /// Bounds the encoding of an outline in which every message is a run of its own.
@@ -121,6 +122,9 @@ pub trait History {
         chain: NodeId,
         height: Height,
     ) -> Result<SignedHeader, Self::Error>;
+
+    /// The batch is a control batch (O3).
+    fn load_transfers(&self, chain: NodeId, height: Height) -> Result<TokenTransfers, Self::Error>;
 
     /// Like [`Self::visit_runs`], for `chain` alone.
     fn visit_chain(

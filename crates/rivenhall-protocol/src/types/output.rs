@@ -115,7 +115,7 @@ pub struct Comparison {
 }
 
 impl Comparison {
-    /// D6: no check has confirmed the node's next number.
+    /// O8: no probe has confirmed the node's next number.
     pub const UNCONFIRMED_NUMBER: u64 = 0;
 
     /// Removes the first `count` messages, which have their receipts.
@@ -185,8 +185,8 @@ pub enum RefusalReason {
     )]
     TooOldToCompare { producer: ProducerName, number: u64 },
     #[error(
-        "the node is behind or cut off, and cannot confirm that no other node of its firm has used \
-         this producer sequence; retry, or use another node"
+        "the node is behind, cut off or waiting for a transfer of the producer, and cannot confirm \
+         that no other node of its firm has used this producer sequence; retry, or use another node"
     )]
     NumberUnconfirmed,
     #[error("the unnamed producer has expired; create a new one, and check the client's clock")]
@@ -198,6 +198,12 @@ pub enum RefusalReason {
          messages; use another node"
     )]
     Equivocated,
+    /// U2
+    #[error(
+        "this firm's upgrade is unfinished, because the chain of node {0} may have more messages \
+         of the previous release; if this lasts, start the nodes that are stopped"
+    )]
+    CutMissing(NodeId),
 }
 
 /// How far a node has come since its start (S2 to S5). It delivers in every phase but the last.
@@ -218,6 +224,12 @@ pub enum Phase {
          opening or a peer that the warnings of `rivenhall status` name"
     )]
     Settling { chain_count: usize },
+    /// S8: the node acks, and does not publish yet.
+    #[error(
+        "the node is behind after its start: it has delivered what {covered_count} of \
+         {required_count} peers had then"
+    )]
+    CatchingUp { covered_count: usize, required_count: usize },
     #[error("the node is active")]
     Active,
     #[error(

@@ -6,7 +6,6 @@ pub(crate) mod compact_ack;
 pub(crate) mod datagram;
 pub(crate) mod governance_message;
 pub(crate) mod link;
-pub(crate) mod number_check;
 pub(crate) mod parity;
 pub(crate) mod probe;
 pub(crate) mod recovery_message;
@@ -23,7 +22,6 @@ use serde::{Deserialize, Serialize};
 use self::codec::Encoded;
 use self::governance_message::GovernanceMessage;
 use self::link::LinkUpdate;
-use self::number_check::NumberCheck;
 use self::probe::Probe;
 use self::recovery_message::RecoveryMessage;
 use self::snapshot_message::SnapshotMessage;
@@ -64,7 +62,6 @@ pub enum PeerMessage {
     /// D4: the sender's disk capacity in bytes, which limits the producers that it acks.
     DiskCapacity(u64),
     Link(Box<LinkUpdate>),
-    NumberCheck(NumberCheck),
     Probe(Probe),
 }
 
@@ -107,7 +104,6 @@ enum Frame<'a> {
     Range(Cow<'a, RangeProof>),
     Shard(RangeId, NodeId, Cow<'a, [Digest]>, Option<Cow<'a, RangeProof>>),
     Link(Cow<'a, LinkUpdate>),
-    NumberCheck(NumberCheck),
     ShareExceeded(bool),
     Probe(Probe),
     DiskCapacity(u64),
@@ -169,7 +165,6 @@ impl PeerMessage {
             Self::DiskCapacity(size_bytes) => Frame::DiskCapacity(*size_bytes).encode(),
             Self::Recovery(message) => Frame::Recovery(message.clone()).encode(),
             Self::Link(update) => Frame::Link(Cow::Borrowed(update)).encode(),
-            Self::NumberCheck(check) => Frame::NumberCheck(check.clone()).encode(),
             Self::Probe(probe) => Frame::Probe(probe.clone()).encode(),
             Self::RangeRequest(request) => Frame::RangeRequest(*request).encode(),
             Self::RangeResponse(RangeResponse::Absent(id)) => Frame::RangeAbsent(*id).encode(),
@@ -264,7 +259,6 @@ impl PeerMessage {
                 message.verify(committee)?;
                 Self::Recovery(message)
             }
-            Frame::NumberCheck(check) => Self::NumberCheck(check.validate()?),
             Frame::ShareExceeded(is_exceeded) => Self::ShareExceeded(is_exceeded),
             Frame::DiskCapacity(size_bytes) => Self::DiskCapacity(size_bytes),
             Frame::Probe(probe) => Self::Probe(probe.validate(committee)?),

@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering;
 
 use rivenhall_protocol::{
     Batch, BatchId, Certificate, Committee, Delivery, Digest, DuplicateRun, Encoded, LogIndex,
-    NodeId, Patch, Quorum, Record, SignedHeader, VerifiedBatch, load_ack_proofs,
+    NodeId, Outline, Patch, Quorum, Record, SignedHeader, TokenTransfers, VerifiedBatch,
+    load_ack_proofs,
 };
 
 use super::{StoreReader, StoredBatch};
@@ -27,6 +28,11 @@ pub(crate) struct StoredDelivery<'a> {
 }
 
 impl StoreReader {
+    /// Reads the batch of `delivery`, which must be from the log.
+    pub fn load_delivered_batch(&self, delivery: Arc<Delivery>) -> Result<StoredBatch> {
+        self.open_delivery(delivery).load_stored_batch()
+    }
+
     /// `delivery` must be from the log.
     pub(crate) fn open_delivery(&self, delivery: Arc<Delivery>) -> StoredDelivery<'_> {
         self.open_delivery_in(None, delivery)
@@ -79,9 +85,12 @@ impl StoreReader {
         self.get_archive()?.find_intact_copy(self, id)
     }
 
-    /// Reads from the disk, never from a cache.
+    /// Reads a committed record from the disk, never from a cache.
     pub(crate) fn read_encoded(&self, index: LogIndex, extent: Extent) -> Result<Encoded> {
-        Ok(self.read_stored(index, extent)?.1)
+        match self.get_unsynced_batch(index) {
+            Some(batch) => Ok(Record::Batch(batch).encode()),
+            None => Ok(self.read_stored(index, extent)?.1),
+        }
     }
 }
 
@@ -170,6 +179,21 @@ impl StoredDelivery<'_> {
         }
         let batch = self.load_batch()?;
         Ok((batch.signed_header().clone(), batch.fingerprints().into()))
+    }
+
+    /// It has fingerprints only if a sibling can have a copy (D3), so that every node builds the same one.
+    pub(crate) fn load_outline(&self) -> Result<(SignedHeader, Outline)> {
+        let (header, outline) = (self.load_signed_header()?, Outline::new(self));
+        if !header.is_legacy() || self.reader.store.committee.get_firm_of(self.chain).len() == 1 {
+            return Ok((header, outline));
+        }
+        let outline = outline.with_fingerprints(&header, self.load_fingerprints()?.1);
+        Ok((header, outline))
+    }
+
+    /// O3: empty unless the batch is a control batch.
+    pub(crate) fn load_transfers(&self) -> Result<TokenTransfers> {
+        Ok(self.load_batch()?.token_transfers().cloned().unwrap_or_default())
     }
 
     /// The certificate whose first header is that of the batch.

@@ -13,7 +13,7 @@ use rivenhall_protocol::{
 };
 
 use super::bounded_order::{LateCopies, Precondition, SearchStep};
-use super::copy_horizon::CopyHorizons;
+use super::copy_horizon::{CopyHorizons, has_confirmed_cut};
 use super::{DeliveredBatch, Medium, StoreReader, StoredBatch};
 use crate::archive::{Chunk, Replay};
 use crate::error::{Result, StorageError, ignore_deleted};
@@ -39,11 +39,13 @@ pub struct Subscription {
     pub(super) passed_heights: Position,
     /// The chunk of a replay has no delivery to show before this index.
     next_index: LogIndex,
+    /// Set during [`Self::visit_cached_delivery`].
+    supplied_batch: Option<StoredBatch>,
     /// By chain, the ascending and disjoint sequence ranges of the messages of which the cursor
     /// covers another copy.
     seen_originals: BTreeMap<NodeId, Vec<Range<u64>>>,
-    /// The chains of each firm of which the starting cursor covers an undelivered message. That may be
-    /// a copy of any message of the firm.
+    /// The siblings of each chain of which the starting cursor may cover an undelivered legacy message.
+    /// That may be a copy of any of theirs.
     unlinked_chains: BTreeSet<NodeId>,
     /// Links that the generation of the replay may lack. Loaded once per source.
     pub(super) foreign_links: Vec<Delivery>,
@@ -104,10 +106,12 @@ impl StoreReader {
         if !cursor.includes(&self.get_floor_cursor()) {
             return Ok(None);
         }
-        let unlinked_chains = (cursor.entries().filter(|&id| !delivered.covers(id)))
-            .flat_map(|id| self.store.committee.get_firm_of(id.sender))
-            .copied()
-            .collect();
+        let mut unlinked_chains = BTreeSet::new();
+        for id in cursor.entries().filter(|&id| !delivered.covers(id)) {
+            if !has_confirmed_cut(id.sender, self)? {
+                unlinked_chains.extend(self.store.committee.list_siblings(id.sender));
+            }
+        }
         let mut subscription =
             Subscription { unlinked_chains, ..self.create_subscription(cursor, None) };
         Ok(ignore_deleted(subscription.open_source())?.map(|()| subscription))
@@ -125,6 +129,7 @@ impl StoreReader {
             source: Source::Unknown,
             passed_heights: Position::default(),
             next_index: LogIndex(0),
+            supplied_batch: None,
             seen_originals: BTreeMap::new(),
             foreign_links: Vec::new(),
             unlinked_chains: BTreeSet::new(),
@@ -158,9 +163,9 @@ impl StoreReader {
     fn get_read_limit(&self, cursor: &Cursor) -> Cursor {
         let catalog = self.store.catalog.read();
         if cursor.includes(&catalog.progress.get_snapshot_cursor()) {
-            catalog.get_shown_cursor()
+            self.get_shown_cursor(&catalog)
         } else {
-            catalog.progress.to_cursor()
+            self.get_progress(&catalog).to_cursor()
         }
     }
 
@@ -220,6 +225,10 @@ impl StoreReader {
         cursor: &Cursor,
         mut visit: impl FnMut(&Delivery),
     ) -> Result<()> {
+        // First, because these move to the segments.
+        if let Some((index, _)) = self.get_unsynced_segment(&self.store.catalog.read()) {
+            index.list_deliveries_with_duplicates().for_each(|delivery| visit(delivery));
+        }
         let segments = self.list_segments(|summary| {
             // G5: the archived delivery of a skipped message may lack the links of its skip.
             let is_skipped = |id| summary.progress.get_snapshot_cursor().covers(id);
@@ -311,14 +320,18 @@ impl Subscription {
     }
 
     /// Like [`Self::visit_cached_batches`] for only the delivery at `index`, which must be the next.
+    /// Its batch need not be in the cache if the caller passes it as `batch`.
     pub fn visit_cached_delivery(
         &mut self,
         index: LogIndex,
         delivery: &Arc<Delivery>,
+        batch: Option<StoredBatch>,
         visit: &mut impl BatchVisitor,
     ) {
         let entries = [IndexedDelivery { index, delivery: delivery.clone() }];
+        self.supplied_batch = batch;
         let _ = self.read_deliveries(entries.iter(), Tier::Cache, visit);
+        self.supplied_batch = None;
     }
 
     /// Returns false if the node has not delivered everything that the cursor covers.
@@ -429,7 +442,7 @@ impl Subscription {
         let is_cached = matches!(tier, Tier::Cache);
         let reader = self.get_log_reader(tier);
         let limit = reader.get_read_limit(&self.cursor);
-        let last_index = reader.store.catalog.read().progress.last_index;
+        let last_index = reader.get_progress(&reader.store.catalog.read()).last_index;
         let mut start = reader.find_first_unread(&self.cursor, &limit)?;
         while start <= last_index && !self.cursor.includes(&limit) {
             let is_unread = |delivery: &Delivery| {
@@ -523,6 +536,7 @@ impl Subscription {
         let batch = match tier {
             Tier::Cache => match reader.get_cached_batch(delivery.batch) {
                 Some(batch) => StoredBatch::Cached(batch),
+                None if let Some(batch) = &self.supplied_batch => batch.clone(),
                 None => return Ok(false),
             },
             Tier::Log => reader.open_delivery(delivery.clone()).load_stored_batch()?,

@@ -5,9 +5,8 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use rivenhall_protocol::{
-    CheckRound, CommitId, Committee, Cursor, Limits, Member, MessageId, NodeId, NumberCheck,
-    Outgoing, Output, PeerMessage, Replica, Sequence, SessionId, Settings, SigningKey,
-    SnapshotMessage, SnapshotOffer, SubmissionBuilder,
+    CommitId, Committee, Cursor, Limits, Member, MessageId, NodeId, Output, PeerMessage, Replica,
+    Sequence, SessionId, Settings, SigningKey, SnapshotMessage, SnapshotOffer, SubmissionBuilder,
 };
 use rivenhall_storage::{
     ArchiveBackend, ArchiveContext, ArchiveOptions, Archiver, Maintainer, MemoryArchive,
@@ -15,7 +14,7 @@ use rivenhall_storage::{
     prepare_store,
 };
 
-use crate::fixture::{Group, SMALL_OPTIONS, open_node};
+use crate::fixture::{Group, SMALL_OPTIONS};
 
 pub(crate) const SUBJECT: &str = "settlement.order";
 
@@ -55,13 +54,23 @@ pub(crate) fn create_committee(node_count: u16, range_bytes: usize) -> Arc<Commi
     Arc::new(Committee::new((0..node_count).map(create_member).collect(), limits).unwrap())
 }
 
+pub(crate) fn format_file_system(committee: &Committee, node: NodeId) -> MemoryFileSystem {
+    let file_system = MemoryFileSystem::new();
+    format_store(Arc::new(file_system.clone()), committee, node, [node.0 as u8; 32]).unwrap();
+    file_system
+}
+
 pub(crate) fn create_payload(number: u64) -> Vec<u8> {
     format!("instruction {number:0100}").into_bytes()
 }
 
 /// The context of a store that has not archived anything.
 pub(crate) fn create_archive_context(node: NodeId) -> ArchiveContext {
-    let secret = create_key(node).derive_archive_secret(COMMITTEE.digest());
+    create_committee_context(&COMMITTEE, node)
+}
+
+pub(crate) fn create_committee_context(committee: &Committee, node: NodeId) -> ArchiveContext {
+    let secret = create_key(node).derive_archive_secret(committee.digest());
     ArchiveContext { committee_file: "committee".into(), secret, ..ArchiveContext::default() }
 }
 
@@ -87,7 +96,6 @@ pub(crate) struct Node {
     pub(crate) file_system: MemoryFileSystem,
     pub(crate) groups: Vec<Group>,
     pub(crate) last_commit: Option<CommitId>,
-    unchecked_sessions: Vec<SessionId>,
 }
 
 pub(crate) struct Cluster {
@@ -102,6 +110,8 @@ pub(crate) struct Cluster {
     pub(crate) falsify_offer: fn(NodeId, &mut SnapshotOffer),
     /// G1: every release that a node forwards for another member is dropped, also in that member's ack.
     pub(crate) is_dropping_forwarded_releases: bool,
+    /// C1: no node becomes current, so none takes over a chain (O5).
+    pub(crate) is_dropping_probes: bool,
     /// G6: this node ignores notices, as a liar would.
     pub(crate) flooding_node: Option<NodeId>,
     /// G6: without this, held data belongs to no firm, as acks do, so that it can fill a disk (G4).
@@ -123,12 +133,22 @@ impl Cluster {
         committee: Arc<Committee>,
         get_options: impl Fn(NodeId) -> StoreOptions,
     ) -> Self {
-        let nodes = committee.node_ids().map(|id| {
-            let file_system = MemoryFileSystem::new();
-            format_store(Arc::new(file_system.clone()), &committee, id, [id.0 as u8; 32]).unwrap();
+        let file_systems = committee.node_ids().map(|id| format_file_system(&committee, id));
+        let mut cluster = Self::start(committee.clone(), file_systems.collect(), get_options);
+        // The requests and the responses of S2.
+        (0..2).for_each(|_| cluster.run_step());
+        cluster
+    }
+
+    pub(crate) fn start(
+        committee: Arc<Committee>,
+        file_systems: Vec<MemoryFileSystem>,
+        get_options: impl Fn(NodeId) -> StoreOptions,
+    ) -> Self {
+        let nodes = committee.node_ids().zip(file_systems).map(|(id, file_system)| {
             Node::start(file_system, &committee, id, get_options(id), Settings::default(), None)
         });
-        let mut cluster = Self {
+        Self {
             nodes: nodes.collect(),
             committee,
             published: Cursor::default(),
@@ -136,14 +156,12 @@ impl Cluster {
             blocked_link: None,
             falsify_offer: |_, _| {},
             is_dropping_forwarded_releases: false,
+            is_dropping_probes: false,
             flooding_node: None,
             is_charging_firms: true,
             now: Duration::ZERO,
             session_count: 0,
-        };
-        // The requests and the responses of S2.
-        (0..2).for_each(|_| cluster.run_step());
-        cluster
+        }
     }
 
     /// A cluster in which each node has published `round_count` batches of three messages.
@@ -164,12 +182,12 @@ impl Cluster {
         for _ in 0..round_count {
             for node in self.committee.node_ids() {
                 let last = self.published.get(node).0;
-                self.publish(
-                    node,
-                    &format!("producer-{node}"),
-                    last + 1..=last + 3,
-                    create_payload,
-                );
+                // O1: no node waits for a namespace, so all publish in the same step.
+                let producer = match self.committee.get_firm_of(node)[0] {
+                    first if first == node => format!("producer-{node}"),
+                    _ => format!("~{node}:1-producer"),
+                };
+                self.publish(node, &producer, last + 1..=last + 3, create_payload);
             }
             self.run_until_delivered();
         }
@@ -198,8 +216,7 @@ impl Cluster {
             self.published.advance(MessageId { sender: node, sequence });
         }
         self.session_count += 1;
-        let Node { replica, unchecked_sessions, .. } = &mut self.nodes[node.index()];
-        unchecked_sessions.push(SessionId(self.session_count));
+        let replica = &mut self.nodes[node.index()].replica;
         replica.handle_submission(SessionId(self.session_count), builder.finish().unwrap());
     }
 
@@ -258,7 +275,20 @@ impl Cluster {
 
     /// Opens a node's store again, with empty caches. The cluster must not run afterwards.
     pub(crate) fn reopen_reader(&self, node: NodeId) -> StoreReader {
-        open_node(&self.nodes[node.index()].file_system, node, SMALL_OPTIONS).unwrap().2
+        let file_system = Arc::new(self.nodes[node.index()].file_system.clone());
+        open_store(file_system, self.committee.clone(), node, SMALL_OPTIONS).unwrap().2
+    }
+
+    /// An empty store for `node`, beside the one that it runs on.
+    pub(crate) fn create_store(
+        &self,
+        node: NodeId,
+        options: StoreOptions,
+    ) -> (StoreWriter, StoreReader) {
+        let file_system = Arc::new(format_file_system(&self.committee, node));
+        let (_, writer, reader) =
+            open_store(file_system, self.committee.clone(), node, options).unwrap();
+        (writer, reader)
     }
 
     pub(crate) fn run_until_delivered(&mut self) {
@@ -285,19 +315,12 @@ impl Cluster {
         self.now += Duration::from_millis(20);
         let mut frames = Vec::new();
         for (sender, node) in self.committee.node_ids().zip(&mut self.nodes) {
-            node.advance_replica(self.now);
+            node.replica.advance(self.now);
             node.commit_records();
             // An error is in the status.
             let _ = node.archiver.as_mut().map(|archiver| archiver.run_step(self.now));
             while let Some(output) = node.replica.poll_output() {
                 let (receivers, outgoing) = match output {
-                    // A check that has waited for the batch interval has missed `advance_replica`.
-                    Output::Send(_, Outgoing::Message(PeerMessage::NumberCheck(check))) => {
-                        if let NumberCheck::Request { producers, .. } = check {
-                            node.unchecked_sessions.extend(producers.iter().map(|it| it.0));
-                        }
-                        continue;
-                    }
                     Output::Send(peer, outgoing) => (vec![peer], outgoing),
                     Output::Broadcast(outgoing) => {
                         (list_peers(&self.committee, sender).collect(), outgoing)
@@ -351,6 +374,9 @@ impl Cluster {
                     _ => false,
                 };
                 if self.is_dropping_forwarded_releases && is_forwarded_release {
+                    continue;
+                }
+                if self.is_dropping_probes && matches!(message, PeerMessage::Probe(_)) {
                     continue;
                 }
                 // A relay would bypass the blocked link.
@@ -415,24 +441,7 @@ impl Node {
             file_system,
             groups: Vec::new(),
             last_commit: None,
-            unchecked_sessions: Vec::new(),
         }
-    }
-
-    /// D6: the checks of new sessions pass at once, so that a test can create copies at any time.
-    pub(crate) fn advance_replica(&mut self, now: Duration) {
-        self.replica.advance(now);
-        if self.unchecked_sessions.is_empty() {
-            return;
-        }
-        let numbers = self.unchecked_sessions.drain(..).map(|session| (session, 0)).collect();
-        let response =
-            NumberCheck::Response { round: CheckRound { nonce: 0, index: u64::MAX }, numbers };
-        let state = self.replica.durable_state();
-        for peer in list_peers(state.committee(), state.node()) {
-            self.replica.handle_message(now, peer, PeerMessage::NumberCheck(response.clone()));
-        }
-        self.replica.advance(now);
     }
 
     pub(crate) fn write_checkpoint(&mut self) {

@@ -41,7 +41,7 @@ async fn metrics_count_traffic_escape_names_and_disclose_no_message() {
     let lag = r#"rivenhall_consumer_lag_messages{consumer="a\"}\\b"} 1.0"#;
     let expected = [
         r#"rivenhall_chain_delivered_messages_total{member="0"} 1.0"#,
-        r#"rivenhall_chain_needed_digests_limit{member="3"} 100000000.0"#,
+        r#"rivenhall_chain_producers_limit{member="3"} 1048576.0"#,
         r#"rivenhall_receipt_latency_seconds_bucket{le="+Inf"} 1"#,
         r#"rivenhall_refusals_total{reason="sequence_conflict"} 1.0"#,
         r#"rivenhall_peer_traffic_bytes_total{kind="ack",region="other"} 0.0"#,

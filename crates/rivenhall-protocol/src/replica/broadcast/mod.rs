@@ -14,4 +14,5 @@ pub(super) mod postponement;
 mod reports;
 pub(super) mod tally;
 mod throttle;
+pub(super) mod unsynced_deliveries;
 mod votes;

@@ -3,11 +3,11 @@
 
 mod adoption;
 mod announcers;
-mod conflicts;
 mod coverage;
 mod entry;
 mod exchange;
 mod settlement;
+mod start_barrier;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,12 +15,12 @@ use std::time::Duration;
 
 use self::adoption::Adoption;
 use self::announcers::Announcers;
-use self::conflicts::ConflictClaims;
 use self::coverage::Reports;
 use self::entry::Entry;
 use self::exchange::Exchange;
 pub(super) use self::exchange::{ANNOUNCEMENT_INTERVAL, send_announcement};
 use self::settlement::Settlement;
+use self::start_barrier::StartBarrier;
 use super::broadcast::intake::{self, Intake};
 use super::broadcast::own_report::OwnReport;
 use super::broadcast::tally::Tally;
@@ -41,6 +41,7 @@ use crate::types::output::{Outgoing, Output, Phase, SettlementError};
 use crate::types::progress::Progress;
 use crate::types::warning::Warning;
 use crate::wire::PeerMessage;
+use crate::wire::probe::Probe;
 use crate::wire::recovery_message::{RecoveryMessage, Statements};
 
 /// S4, S5: longer than a fetch takes, so that mostly obstructed chains are queried.
@@ -68,13 +69,13 @@ pub(super) struct Recovery {
     announcers: Announcers,
     settlement: Settlement,
     entry: Entry,
-    conflict_claims: ConflictClaims,
+    pub(super) start_barrier: StartBarrier,
     /// What each peer has released during its last recovery, or before its absence.
     peer_releases: BTreeMap<NodeId, Arc<ReleaseProof>>,
 }
 
 impl Recovery {
-    pub(super) fn new(nonce: u128) -> Self {
+    pub(super) fn new(nonce: u128, state: &DurableState) -> Self {
         Self {
             nonce,
             mode: Mode::Checking(BTreeSet::new()),
@@ -83,13 +84,22 @@ impl Recovery {
             announcers: Announcers::default(),
             settlement: Settlement::default(),
             entry: Entry::default(),
-            conflict_claims: ConflictClaims::default(),
+            start_barrier: StartBarrier::new(state),
             peer_releases: BTreeMap::new(),
         }
     }
 
     pub(super) fn recent_announcers(&self) -> &[NodeId] {
         self.announcers.recent()
+    }
+
+    /// S8: the nonce shows that a response is newer than this process.
+    pub(super) fn handle_probe(&mut self, peer: NodeId, probe: &Probe) {
+        if let Probe::Response { round, delivered, .. } = probe
+            && round.nonce == self.nonce
+        {
+            self.start_barrier.handle_reply(peer, delivered);
+        }
     }
 
     pub(super) fn can_sign(&self) -> bool {
@@ -130,7 +140,7 @@ impl Recovery {
                 let awaited = unsettled.filter(|&chain| state.is_settlement_awaited(chain));
                 let chains = BTreeSet::from_iter(awaited.chain(state.list_unresolved_tips()));
                 match chains.len() + usize::from(is_opening) {
-                    0 => Phase::Active,
+                    0 => self.start_barrier.get_phase(state).unwrap_or(Phase::Active),
                     chain_count => Phase::Settling { chain_count },
                 }
             }
@@ -227,10 +237,6 @@ impl Recovery {
             }
             RecoveryMessage::Request { nonce } => {
                 exchange::send_response(peer, nonce, tally, state, outbox);
-                conflicts::send_counts(peer, state, outbox);
-            }
-            RecoveryMessage::Conflicts(counts) => {
-                self.conflict_claims.insert_counts(peer, &counts, state);
             }
             RecoveryMessage::Response { nonce, statements } => {
                 self.handle_statements(now, peer, &statements, state, outbox);
@@ -358,7 +364,6 @@ impl Recovery {
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) -> Option<SignedAnnouncement> {
-        self.conflict_claims.adopt_counts(state, outbox);
         // B7: one of the two headers is a statement that the log lacks.
         if matches!(self.mode, Mode::Checking(_))
             && state

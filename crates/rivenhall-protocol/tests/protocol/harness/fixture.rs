@@ -59,40 +59,69 @@ impl Fixture {
         Self { committee: Arc::new(Committee::new(members, limits).unwrap()) }
     }
 
+    /// U1: the same members and limits, in a committee of an earlier release. Its drafts are legacy
+    /// batches, up to a chain's first [`BatchDraft::end_legacy_history`].
+    pub(crate) fn into_legacy(self) -> Self {
+        let members = self.committee.node_ids().map(|node| Member {
+            firm: self.committee.firm_name(node).into(),
+            public_key: self.committee.public_key(node),
+        });
+        let committee = Committee::new_legacy(members.collect(), self.committee.limits().clone());
+        let keys = self.committee.governance_keys().clone();
+        Self { committee: Arc::new(committee.unwrap().with_governance_keys(keys).unwrap()) }
+    }
+
     /// An empty batch at height 1, without dependencies.
     pub(crate) fn draft_first(&self, sender: u16) -> BatchDraft<'_> {
-        let dependencies = Position::zeroed(self.committee.size());
-        self.draft_batch(HeaderFields::new_child(
-            &self.committee,
-            NodeId(sender),
-            None,
-            dependencies,
-        ))
+        self.draft_batch(NodeId(sender), None, Position::zeroed(self.committee.size()))
     }
 
     /// An empty batch with the dependencies of `parent`.
     pub(crate) fn draft_child(&self, parent: &Batch) -> BatchDraft<'_> {
         let header = &parent.header;
-        let dependencies = header.dependencies.clone();
-        self.draft_batch(HeaderFields::new_child(
-            &self.committee,
-            header.sender,
-            Some(header),
-            dependencies,
-        ))
+        self.draft_batch(header.sender, Some(header), header.dependencies.clone())
     }
 
-    fn draft_batch(&self, fields: HeaderFields) -> BatchDraft<'_> {
+    fn draft_batch(
+        &self,
+        sender: NodeId,
+        parent: Option<&Header>,
+        dependencies: Position,
+    ) -> BatchDraft<'_> {
+        let mut fields = HeaderFields::new_child(&self.committee, sender, parent, dependencies);
+        if parent.map_or(self.committee.has_legacy_history(), |it| it.is_legacy()) {
+            fields.kind = BatchKind::Legacy;
+        }
         BatchDraft { committee: &self.committee, fields, builder: BatchBuilder::default() }
     }
 
     /// Batch `h` holds number `h` of the producer `p`. Different payloads give different branches.
     pub(crate) fn create_chain(&self, sender: u16, length: u64, payload: &str) -> Vec<Batch> {
+        self.create_producer_chain("p", sender, length, payload)
+    }
+
+    /// Like [`Self::create_chain`], with a producer in the namespace of `sender` (O1).
+    pub(crate) fn create_unnamed_chain(
+        &self,
+        sender: u16,
+        length: u64,
+        payload: &str,
+    ) -> Vec<Batch> {
+        self.create_producer_chain(&format!("~{sender}:1-p"), sender, length, payload)
+    }
+
+    fn create_producer_chain(
+        &self,
+        producer: &str,
+        sender: u16,
+        length: u64,
+        payload: &str,
+    ) -> Vec<Batch> {
         let mut chain = Vec::new();
         for number in 1..=length {
             let draft =
                 chain.last().map_or(self.draft_first(sender), |last| self.draft_child(last));
-            chain.push(draft.add_message(create_message("p", number, payload)).sign());
+            chain.push(draft.add_message(create_message(producer, number, payload)).sign());
         }
         chain
     }
@@ -281,6 +310,17 @@ impl BatchDraft<'_> {
     pub(crate) fn edit_header(mut self, edit: impl FnOnce(&mut HeaderFields)) -> Self {
         edit(&mut self.fields);
         self
+    }
+
+    pub(crate) fn end_legacy_history(self) -> Self {
+        self.edit_header(|fields| fields.kind = BatchKind::Regular)
+    }
+
+    pub(crate) fn sign_transfer(self, token: Token, recipient: u16) -> Batch {
+        let changes =
+            TokenChanges { transfers: [(token, NodeId(recipient))].into(), ..Default::default() };
+        let key = create_key(self.fields.sender.0);
+        changes.sign(self.fields, self.committee, &key)
     }
 
     pub(crate) fn sign(self) -> Batch {

@@ -179,6 +179,11 @@ impl History for Log {
             .with_fingerprints(batch.signed_header(), batch.fingerprints().into()))
     }
 
+    fn load_transfers(&self, chain: NodeId, height: Height) -> Result<TokenTransfers, Infallible> {
+        let batch = self.get_batch(self.get_delivery(chain, height).batch);
+        Ok(batch.token_transfers().unwrap().clone())
+    }
+
     fn load_signed_header(
         &self,
         chain: NodeId,

@@ -38,7 +38,7 @@ pub(crate) struct Node {
     pub(crate) nonce: u128,
     /// A lying twin ignores the statements of its other copy, which would halt it (S2).
     pub(crate) is_twin: bool,
-    /// Whether the harness answers number checks (D6), probes (C1) and link updates (R6), as peers that have acked nothing.
+    /// Whether the harness answers probes (C1) and link updates (R6), as peers that have acked nothing.
     pub(crate) has_scripted_checks: bool,
     events: Vec<(SessionId, SessionEvent)>,
     checkpoint: Vec<u8>,
@@ -50,6 +50,8 @@ pub(crate) struct Node {
 impl Node {
     /// How long `submit_messages` lets a message wait for a dependency.
     pub(crate) const DEPENDENCY_TIMEOUT: Duration = Duration::from_secs(10);
+    /// O8: a scripted probe is answered within this time.
+    pub(crate) const PROBE_DURATION: Duration = Duration::from_millis(800);
     /// Longer than the batch and ack intervals, and shorter than every repair timeout.
     const REACTION_TIME: Duration = Duration::from_millis(5);
 
@@ -116,17 +118,6 @@ impl Node {
         }
         while let Some(output) = self.replica.poll_output() {
             let (recipient, outgoing) = match output {
-                Output::Send(
-                    peer,
-                    Outgoing::Message(PeerMessage::NumberCheck(NumberCheck::Request {
-                        round,
-                        producers,
-                        ..
-                    })),
-                ) if self.has_scripted_checks => {
-                    let response = NumberCheck::new_response(round, &producers, |_| 0);
-                    return self.handle_frame(peer.0, &PeerMessage::NumberCheck(response));
-                }
                 Output::Send(
                     peer,
                     Outgoing::Message(PeerMessage::Probe(
@@ -227,6 +218,18 @@ impl Node {
     pub(crate) fn restart_replica(&mut self, restart: Restart) {
         self.start_replica(restart);
         self.pass_disk_check();
+        // S8: no peer has delivered anything.
+        let (round, id) = (CheckRound { nonce: self.nonce, index: 0 }, self.id);
+        let delivered = Position::zeroed(self.fixture.committee.size());
+        let response = PeerMessage::Probe(Probe::Response {
+            round,
+            delivered,
+            unix_ms: None,
+            hold_time: Default::default(),
+        });
+        for peer in self.fixture.committee.node_ids().filter(|&peer| peer != id) {
+            self.handle_frame(peer.0, &response);
+        }
     }
 
     /// Restarts from the first `record_count` records. The real peers answer the check.
