@@ -40,9 +40,10 @@ A node sends a request at `t` by its own clock. An honest peer receives it, hold
 1. **Currency.** The statement was made after `t + h`, if the two monotonic clocks run equally fast. The node credits at most two intervals, and never
    a time in the future. Drift of 500 ppm adds 2 ms, and the promise has a second of slack. A liar gains nothing by a false `h`, because it could state no
    deliveries at all, and the bound counts on the honest ones among `q-1`.
-2. **An answer to a client** (a next number, a gap, the cursor of an idle timeout) must be newer than the question, whatever the clocks do. The question
+2. **An answer to a client** (a next number or a gap, O8) must be newer than the question, whatever the clocks do. The question
    starts a prompt request, and no request from before it gets any credit from then on. So the node's verified time passes the question only by responses to
-   later requests. Prompt requests leave at the next tick, and at most twice a second. Before, they waited for the next periodic one.
+   later requests. Prompt requests leave at the next tick, and at most twice a second. Before, they waited for the next periodic one. A request for
+   the availability starts one too, if the proof is over 250 ms old.
 3. **A peer that may have lost its disk** responds to nothing until it may sign (S2), as before.
 
 ## Results

@@ -223,9 +223,7 @@ impl Client {
 pub(crate) async fn request_availability(
     mut connection: GrpcClient,
 ) -> Result<Response<NodeStatus>, Status> {
-    connection
-        .get_status(proto::GetStatusRequest { availability_only: true, probe_peers: false })
-        .await
+    connection.get_status(proto::GetStatusRequest { availability_only: true }).await
 }
 
 fn verify_evidence(

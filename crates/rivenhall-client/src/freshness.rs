@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use rivenhall_api::{GrpcClient, decode_cursor, proto};
+use rivenhall_api::decode_cursor;
 use rivenhall_protocol::{Cursor, NodeId};
 use tokio::time::{Instant, sleep};
 
+use crate::client::request_availability;
 use crate::selector::NodeSelector;
 use crate::{Client, Error, NodeStatus};
 
@@ -63,13 +64,9 @@ impl Client {
 
 async fn poll_cursor(mut selector: NodeSelector, timeout: Duration) -> Result<Cursor, Error> {
     let start_time = Instant::now();
-    let request_status = |mut connection: GrpcClient| async move {
-        let request = proto::GetStatusRequest { availability_only: true, probe_peers: true };
-        connection.get_status(request).await
-    };
     loop {
         let elapsed = start_time.elapsed();
-        let status = match selector.call_without_failover(&request_status).await {
+        let status = match selector.call_without_failover(&request_availability).await {
             Err(error) if error.is_temporary() && start_time.elapsed() < timeout => {
                 sleep(POLL_INTERVAL).await;
                 continue;

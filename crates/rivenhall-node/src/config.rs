@@ -202,6 +202,10 @@ pub struct ProtocolConfig {
     /// raises p99; turn it on if those bytes matter more (`journal/packet-loss.md`).
     #[serde(alias = "disable_detours")]
     pub disable_parity: bool,
+    /// Sends every batch across regions twice, which cut the simulated p99 beside three starved machines
+    /// from 652 to 474 ms. It is off because 14 instead of 8 times the payload crosses regions; turn it
+    /// on where machines are often starved and those bytes are cheap (`journal/paths-and-parity.md`).
+    pub second_path: bool,
     /// Set by `node run --rejoin` alone, so that it cannot be forgotten in a file.
     #[serde(skip)]
     pub is_rejoining: bool,
@@ -216,6 +220,7 @@ impl Default for ProtocolConfig {
             guaranteed_rate: ByteSize(Settings::default().guaranteed_bytes_per_second),
             receive_directly: false,
             disable_parity: false,
+            second_path: false,
             is_rejoining: false,
         }
     }
@@ -233,6 +238,7 @@ impl ProtocolConfig {
             unnamed_producer_lifetime,
             is_rejoining,
             guaranteed_bytes_per_second: self.guaranteed_rate.0,
+            has_second_path: self.second_path,
             regions: if self.receive_directly { Vec::new() } else { regions },
             ..Settings::default()
         }

@@ -165,9 +165,6 @@ impl BroadcastService for NodeService {
         &self,
         request: Request<proto::GetStatusRequest>,
     ) -> Result<Response<proto::GetStatusResponse>, Status> {
-        if request.get_ref().probe_peers {
-            self.engine.request_probe().await?;
-        }
         Ok(Response::new(match request.get_ref().availability_only {
             true => self.monitor.get_availability().await?,
             false => self.monitor.get_status().await?,

@@ -184,7 +184,7 @@ async fn client_with_default_grpc_settings_reads_the_status() {
         (1, "firm-1")
     );
 
-    let request = GetStatusRequest { availability_only: true, probe_peers: false };
+    let request = GetStatusRequest { availability_only: true };
     let availability = client.get_status(request).await.unwrap().into_inner();
     assert!(availability.ready && availability.current && availability.members.is_empty());
     assert_eq!(availability.delivered, status.delivered);

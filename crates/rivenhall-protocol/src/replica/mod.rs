@@ -140,7 +140,7 @@ impl Replica {
             timing: TimingConfig::new(pacer.sustained_interval(), committee),
             pacer,
             acker: Acker::default(),
-            disseminator: Disseminator::new(topology),
+            disseminator: Disseminator::new(topology, settings.has_second_path),
             recovery: Recovery::new(nonce, &state),
             takeovers: Takeovers::new(nonce, &state),
             retention: Retention::default(),

@@ -97,11 +97,12 @@ impl Prober {
                     let is_before_demand =
                         self.is_requested || Some(requested_at) < self.demanded_at;
                     let max_hold_time = 2 * get_interval(committee) * u32::from(!is_before_demand);
+                    // A client may ask later in this step, at the same `now`.
+                    let age = (now - requested_at).saturating_sub(Duration::from_micros(1));
+                    let sent_at = requested_at + hold_time.min(max_hold_time).min(age);
                     let responses = self.peers.entry(peer).or_default();
                     responses.pending.truncate(1);
-                    responses
-                        .pending
-                        .push((now.min(requested_at + hold_time.min(max_hold_time)), delivered));
+                    responses.pending.push((sent_at, delivered));
                     (responses.received_at, responses.unix_ms) = (now, unix_ms);
                 }
             }

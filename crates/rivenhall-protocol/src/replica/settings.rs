@@ -26,6 +26,8 @@ pub struct Settings {
     pub has_archive: bool,
     /// R6: the region of each node. If it is empty, this node receives directly from every signer.
     pub regions: Vec<String>,
+    /// R6: whether this node sends a second copy of its neighbor's batches to the other regions.
+    pub has_second_path: bool,
 }
 
 impl Default for Settings {
@@ -43,6 +45,7 @@ impl Default for Settings {
             consumers: BTreeSet::new(),
             has_archive: false,
             regions: Vec::new(),
+            has_second_path: false,
         }
     }
 }

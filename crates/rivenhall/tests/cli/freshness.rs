@@ -96,8 +96,7 @@ async fn requests_during_a_pause_find_the_node_neither_ready_nor_current() {
         let (mut status_client, mut subscriber) = (client.clone(), client.clone());
         let (probe, status, stream) = tokio::join!(
             send_request(&cluster, "GET /readyz"),
-            status_client
-                .get_status(GetStatusRequest { availability_only: true, probe_peers: false }),
+            status_client.get_status(GetStatusRequest { availability_only: true }),
             subscriber.subscribe(SubscribeRequest::default()),
         );
         let status = status.unwrap().into_inner();

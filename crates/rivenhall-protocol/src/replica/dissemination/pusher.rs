@@ -17,12 +17,6 @@ use crate::types::ids::NodeId;
 use crate::types::output::{Outgoing, Output};
 use crate::wire::link::{Feed, Lane, NodeLoad};
 
-/// How many exits push an item to each other region. A second copy of the batches hides a slow or
-/// failing entry at once, and doubles the bytes across regions. Raise it where those cost nothing:
-/// `journal/dissemination.md` has what it gains.
-const BATCH_COPY_COUNT: usize = 1;
-const ACK_COPY_COUNT: usize = 2;
-
 #[derive(Clone, Copy)]
 pub(super) enum Item<'a> {
     Batch(&'a Arc<VerifiedBatch>),
@@ -52,9 +46,11 @@ impl Item<'_> {
     }
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub(super) struct Pusher {
     subscribers: BTreeSet<(Feed, NodeId)>,
+    /// For batches. Acks are small, and always have one.
+    has_second_path: bool,
 }
 
 /// The peers that get one item.
@@ -119,6 +115,10 @@ fn announce_item(item: Item, peer: NodeId, links: &mut Links, view: View) {
 }
 
 impl Pusher {
+    pub(super) fn new(has_second_path: bool) -> Self {
+        Self { subscribers: BTreeSet::new(), has_second_path }
+    }
+
     pub(super) fn set_subscription(&mut self, peer: NodeId, feed: Feed, is_subscribed: bool) {
         if is_subscribed {
             self.subscribers.insert((feed, peer));
@@ -205,10 +205,10 @@ impl Pusher {
         let is_exit = matches!(feed.lane, Lane::Stripe(_))
             && (is_unrequested && source == feed.signer)
             && overlay.is_announcing(source);
-        let copy_count = if feed.lane == Lane::Acks { ACK_COPY_COUNT } else { BATCH_COPY_COUNT };
+        let has_second_path = self.has_second_path || feed.lane == Lane::Acks;
         let is_backup_exit = (is_local && overlay.topology.has_relays())
             && links.get_own_load() == NodeLoad::Normal
-            && overlay.list_exits(feed).take(copy_count).skip(1).any(|exit| exit == own_node);
+            && (has_second_path && overlay.list_exits(feed).nth(1) == Some(own_node));
         if is_exit || is_backup_exit {
             receivers.add_entries(overlay, links, view);
         }
