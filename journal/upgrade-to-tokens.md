@@ -61,6 +61,8 @@ another content (U3). Two certificates share an honest voter, which then acked b
 - *"The first new message must depend on the cuts."* It suffices that each voter has delivered them. That needs no height of the cut in any state.
 - `committee assemble` rewrites the file whenever a firm rotates its authority. It would have added `format = 3`, and so refused every upgraded committee for its digest. It now keeps the format.
 - An idle sibling's empty batches used to end the wait of a read with `until`. Without them, such a read would have hung. A cut now ends that wait for good.
+- Takeovers read bit 63 of an incarnation as a writer's flag. A liar could set it under a release, just before the upgrade. Every node would then have rejected its own log, or a peer's
+  response to S2. Legacy headers and announcements are now the sender's, whatever their bits, and a new announcement says whether it has a writer.
 
 ## Checks
 

@@ -169,7 +169,7 @@ impl Signer {
     }
 
     fn sign_announcement(self, announcement: Announcement) -> Option<SignedAnnouncement> {
-        let signer = announcement.incarnation.get_writer().unwrap_or(announcement.node);
+        let signer = announcement.get_writer().unwrap_or(announcement.node);
         self.find_key(signer).map(|key| Signed::new(announcement, &COMMITTEE, key))
     }
 

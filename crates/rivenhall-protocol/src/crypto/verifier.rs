@@ -222,7 +222,7 @@ mod tests {
     fn sign_statements(commitment: [u8; 32]) -> Vec<SignedAnnouncement> {
         let committee = create_committee();
         let sign_statement = |node: NodeId| {
-            let content = Hashed::new(Announcement { epoch: 0, node, incarnation: Incarnation(1) });
+            let content = Hashed::new(Announcement::new(0, node, Incarnation(1)));
             let message = build_signed_bytes(&content, &committee);
             let input = [&commitment[..], &committee.public_key(node).0, &message].concat();
             let response = Scalar::hash_from_bytes::<Sha512>(&input) * get_secret(node.0);
@@ -260,11 +260,7 @@ mod tests {
         let committee = Committee::new(members.collect(), Limits::default()).unwrap();
         let sign_statement = |number| {
             let incarnation = Incarnation(number);
-            Signed::new(
-                Announcement { epoch: 0, node: NodeId(0), incarnation },
-                &committee,
-                &keys[0],
-            )
+            Signed::new(Announcement::new(0, NodeId(0), incarnation), &committee, &keys[0])
         };
         let is_confirmed = |statement: &SignedAnnouncement| {
             let mut batch = SignatureBatch::new(&committee);

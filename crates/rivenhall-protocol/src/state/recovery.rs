@@ -98,7 +98,7 @@ impl DurableState {
     pub(super) fn apply_recovery(&mut self, record: &RecoveryRecord) {
         match record {
             RecoveryRecord::Announcement(announcement) => {
-                let announcements = match announcement.incarnation.get_writer() {
+                let announcements = match announcement.get_writer() {
                     Some(_) => &mut self.writers.announcements,
                     None => &mut self.recovery.announcements,
                 };

@@ -53,7 +53,7 @@ impl DurableState {
         }
         // O6: a writer's other batches wait for the delivery of its opening.
         let incarnation = batch.header.incarnation;
-        if incarnation.get_writer().is_some()
+        if batch.header.get_writer().is_some()
             && incarnation > chain.delivered_tip().incarnation
             && !batch.header.is_opening()
         {

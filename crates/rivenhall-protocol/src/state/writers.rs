@@ -28,7 +28,7 @@ impl DurableState {
     /// announcement counts too, but is below every incarnation that names a writer.
     pub fn get_writer_incarnation(&self, chain: NodeId) -> Incarnation {
         let announcement = self.writers.announcements.get(&chain);
-        announcement.map_or_else(|| self.get_incarnation(chain), |it| it.incarnation)
+        announcement.map_or(Incarnation(0), |it| it.incarnation).max(self.get_incarnation(chain))
     }
 
     /// A snapshot can bring a header without its announcement.
@@ -42,7 +42,7 @@ impl DurableState {
         &self,
         announcement: &SignedAnnouncement,
     ) -> Incarnation {
-        match announcement.incarnation.get_writer() {
+        match announcement.get_writer() {
             Some(_) => self.get_writer_incarnation(announcement.node),
             None => self.get_incarnation(announcement.node),
         }

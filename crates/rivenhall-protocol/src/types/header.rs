@@ -135,7 +135,13 @@ impl HeaderFields {
     /// O4
     #[inline]
     pub fn signer(&self) -> NodeId {
-        self.incarnation.get_writer().unwrap_or(self.sender)
+        self.get_writer().unwrap_or(self.sender)
+    }
+
+    /// O4, U1: the sender has signed a legacy header, whatever its incarnation.
+    #[inline]
+    pub fn get_writer(&self) -> Option<NodeId> {
+        self.incarnation.get_writer().filter(|_| !self.is_legacy())
     }
 
     /// O5: whether a sibling has signed this batch. A valid one is an opening.
@@ -164,7 +170,11 @@ impl HeaderFields {
         let check = |condition, rule| ensure(condition, PeerFault::Header(rule));
         let committee = committee.resolve_epoch(self.epoch)?;
         let limits = committee.limits();
-        self.incarnation.check_writer(self.sender, committee)?;
+        if self.is_legacy() {
+            committee.check_member(self.sender)?;
+        } else {
+            self.incarnation.check_writer(self.sender, committee)?;
+        }
         // O5: so only an opening can follow a handover, and a message's ID names the node that signed it.
         check(!self.is_handover() || self.is_opening(), "a sibling can sign only an opening")?;
         check(self.dependencies.chain_count() == committee.size(), "wrong dependency count")?;
@@ -260,9 +270,9 @@ impl Evidence {
         self.0[0].sender
     }
 
-    /// O7: the accused node.
+    /// O7: the accused node. Only a liar's legacy header shares its incarnation with another signer (U1).
     pub fn signer(&self) -> NodeId {
-        self.0[0].signer()
+        self.0[usize::from(self.0[1].is_legacy())].signer()
     }
 
     pub fn headers(&self) -> &[SignedHeader; 2] {

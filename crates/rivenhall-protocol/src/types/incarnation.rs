@@ -15,6 +15,7 @@ use crate::crypto::signed::{Hashable, Signable, Signed};
 use crate::membership::committee::Committee;
 use crate::types::error::{PeerFault, ensure};
 use crate::types::ids::{Incarnation, NodeId};
+use crate::wire::codec::deserialize_trailer;
 
 const NONCE_BITS: u32 = 40;
 const FINAL_BIT: u64 = 1;
@@ -92,11 +93,34 @@ pub struct Announcement {
     pub epoch: u64,
     pub node: NodeId,
     pub incarnation: Incarnation,
+    /// Whether `incarnation` is read as a writer's. Earlier releases omit this field, and their liars
+    /// could announce any value as a voter's (U1).
+    #[serde(deserialize_with = "deserialize_trailer")]
+    pub has_writer: bool,
+}
+
+impl Announcement {
+    pub fn new(epoch: u64, node: NodeId, incarnation: Incarnation) -> Self {
+        Self { epoch, node, incarnation, has_writer: incarnation.get_writer().is_some() }
+    }
+
+    /// O4: `None` for a voter's announcement.
+    pub fn get_writer(&self) -> Option<NodeId> {
+        self.incarnation.get_writer().filter(|_| self.has_writer)
+    }
 }
 
 impl SignedAnnouncement {
     pub(crate) fn verify(&self, committee: &Committee) -> Result<(), PeerFault> {
-        self.incarnation.check_writer(self.node, committee)?;
+        if self.has_writer {
+            self.incarnation.check_writer(self.node, committee)?;
+        }
+        let is_consistent = self.has_writer == self.incarnation.get_writer().is_some();
+        let is_legacy = !self.has_writer && committee.has_legacy_history();
+        ensure(
+            is_consistent || is_legacy,
+            PeerFault::Header("has_writer contradicts its incarnation"),
+        )?;
         self.verify_signature(committee)
     }
 }
@@ -107,7 +131,7 @@ impl Hashable for Announcement {
 
 impl Signable for Announcement {
     fn signer(&self) -> NodeId {
-        self.incarnation.get_writer().unwrap_or(self.node)
+        self.get_writer().unwrap_or(self.node)
     }
 
     fn epoch(&self) -> u64 {

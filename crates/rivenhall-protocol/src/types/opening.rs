@@ -61,6 +61,8 @@ impl Opening {
         opening.evidence = (!trailer.is_empty()).then(|| codec::decode(trailer)).transpose()?;
         let announced = (opening.announcement.node, opening.announcement.incarnation);
         check(announced == (sender, header.incarnation), "another incarnation is announced")?;
+        let has_same_writer = opening.announcement.get_writer() == header.get_writer();
+        check(has_same_writer, "another writer is announced")?;
         let is_above = |ack: &AckProof| ack.tip.slot() > opening.get_parent_slot(header);
         check(!opening.acks.iter().any(is_above), "a tip is above the parent")?;
         opening.announcement.verify_signature(committee)?;

@@ -269,7 +269,7 @@ fn o4_lying_sibling_blocks_no_recovery() {
     let fixture = Fixture::with_firms(7, 2);
     let mut cluster = create_cluster(7, 2);
     let incarnation = Incarnation(u64::MAX << 41).create_for_writer(NodeId(1), 0).unwrap();
-    let announcement = Announcement { epoch: 0, node: NodeId(0), incarnation };
+    let announcement = Announcement::new(0, NodeId(0), incarnation);
     let announcement = SignedAnnouncement::new(announcement, &fixture.committee, &create_key(1));
     cluster.nodes[2].receive_frame(1, &announcement);
     cluster.nodes[0].restore_disk(0, true);

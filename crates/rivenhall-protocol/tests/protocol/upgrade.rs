@@ -154,6 +154,51 @@ fn u1_no_legacy_batch_follows_the_cut() {
     }
 }
 
+/// An opening that an earlier release has accepted from the sender of `parent`.
+fn open_legacy_incarnation(fixture: &Fixture, incarnation: Incarnation, parent: &Batch) -> Batch {
+    let sender = parent.header.sender;
+    let content = Announcement { has_writer: false, ..Announcement::new(0, sender, incarnation) };
+    let announcement = Signed::new(content, &fixture.committee, &create_key(sender.0));
+    let opening = fixture.create_opening(incarnation.0, parent, [parent; 3]);
+    fixture.sign_opening(&Opening { announcement, ..opening }, parent)
+}
+
+/// Those releases have no writers, so a liar could set the bits that now name one.
+#[test]
+fn u1_legacy_incarnation_that_names_any_writer_is_the_senders() {
+    for writer in [0, 2, 3, 1000] {
+        let fixture = Fixture::with_firms(4, 2).into_legacy();
+        let incarnation = Incarnation(0).create_for_writer(NodeId(writer), 0).unwrap();
+        let first = fixture.create_chain(2, 1, "a").remove(0);
+        let opening = open_legacy_incarnation(&fixture, incarnation, &first);
+        let last = fixture.draft_child(&opening).add_message(create_message("p", 2, "a")).sign();
+        let mut cluster = Cluster::new(&fixture);
+        cluster.nodes[0].receive_batches([&first, &opening, &last]);
+        let node = &mut cluster.nodes[0];
+        node.restore_disk(node.log.records.len(), false);
+        run_without(&mut cluster, 2, 20 * SECOND);
+        cluster.nodes[3].submit_numbers(1, 3..=3, "a");
+        run_without(&mut cluster, 2, 5 * SECOND);
+        for node in [0, 1, 3] {
+            let shown = cluster.nodes[node].log.list_shown_fingerprints();
+            assert_eq!(shown.len(), 3, "node {node}, writer {writer}");
+        }
+    }
+}
+
+#[test]
+fn u1_legacy_opening_of_a_siblings_incarnation_accuses_its_own_signer() {
+    let (fixture, _) = create_observer();
+    let parent = fixture.create_chain(2, 1, "a").remove(0);
+    let handover = fixture.take_over(3, 1, &parent);
+    let opening = open_legacy_incarnation(&fixture, handover.header.incarnation, &parent);
+    for [first, second] in [[&handover, &opening], [&opening, &handover]] {
+        let evidence = Evidence::new(&first.header, &second.header).unwrap();
+        evidence.verify(&fixture.committee).unwrap();
+        assert_eq!(evidence.signer(), NodeId(2));
+    }
+}
+
 #[test]
 fn u2_token_is_used_only_after_every_cut_of_its_firm() {
     let (fixture, mut node) = create_observer();

@@ -142,8 +142,7 @@ fn sign_bogus_opening(mut opening: Opening, chain: &ChainForger, context: &mut C
 fn sign_announcement(context: &mut Context) -> SignedAnnouncement {
     context.incarnation = context.incarnation.create_successor(context.rng.random());
     let Context { committee, node, incarnation, key, .. } = context;
-    let announcement =
-        Announcement { epoch: committee.epoch(), node: *node, incarnation: *incarnation };
+    let announcement = Announcement::new(committee.epoch(), *node, *incarnation);
     SignedAnnouncement::new(announcement, committee, key)
 }
 

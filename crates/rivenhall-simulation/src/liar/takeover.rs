@@ -121,7 +121,7 @@ impl Attempt {
         let chain = siblings.into_iter().choose(&mut context.rng)?;
         let known = ack.get_entry(chain).writer_incarnation();
         let incarnation = known.create_for_writer(context.node, context.rng.random())?;
-        let content = Announcement { epoch: committee.epoch(), node: chain, incarnation };
+        let content = Announcement::new(committee.epoch(), chain, incarnation);
         let announcement = SignedAnnouncement::new(content, &committee, &context.key);
         for peer in context.peer_ids() {
             if context.rng.random_bool(0.9) {

@@ -301,7 +301,7 @@ pub(crate) fn list_acked_tips(nodes: &[Arc<Node>]) -> BTreeSet<Tip> {
 
 fn sign_announcement(incarnation: Incarnation) -> SignedAnnouncement {
     let key = create_key(incarnation.get_writer().unwrap_or(CHAIN));
-    Signed::new(Announcement { epoch: 0, node: CHAIN, incarnation }, &COMMITTEE, &key)
+    Signed::new(Announcement::new(0, CHAIN, incarnation), &COMMITTEE, &key)
 }
 
 fn create_fields(parent: Option<&Header>) -> HeaderFields {

@@ -112,7 +112,7 @@ impl Adoption {
         // The lowest round that is above every forgotten announcement.
         let min_round = self.revealed.round() + Incarnation::ROUNDS_PER_RECOVERY;
         let incarnation = incarnation.with_final(incarnation.round() >= min_round);
-        let content = Announcement { epoch: committee.epoch(), node, incarnation };
+        let content = Announcement::new(committee.epoch(), node, incarnation);
         let announcement = SignedAnnouncement::new(content, committee, key);
         intake::store_announcement(&announcement, state, outbox);
         self.announcement = incarnation.is_final().then_some(announcement);

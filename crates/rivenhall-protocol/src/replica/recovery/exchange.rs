@@ -70,7 +70,7 @@ impl Exchange {
         announcement: &SignedAnnouncement,
         is_disk_full: bool,
     ) -> bool {
-        let key = (peer, announcement.node, announcement.incarnation.get_writer().is_some());
+        let key = (peer, announcement.node, announcement.get_writer().is_some());
         let last = self.announcement_limits.get(&key);
         let interval =
             last.filter(|_| is_disk_full).map_or(MIN_ANNOUNCEMENT_INTERVAL, |it| it.backoff);

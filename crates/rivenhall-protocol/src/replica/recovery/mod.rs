@@ -282,7 +282,7 @@ impl Recovery {
             return;
         }
         // O4: a forgotten writer incarnation is no forgotten vote, and is never opened.
-        if announcement.node == state.node() && announcement.incarnation.get_writer().is_none() {
+        if announcement.node == state.node() && announcement.get_writer().is_none() {
             if !can_resume(announcement.incarnation, state) {
                 self.handle_lost_statement(state, outbox);
             }

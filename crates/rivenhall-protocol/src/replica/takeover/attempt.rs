@@ -57,7 +57,7 @@ impl Attempt {
     ) -> Option<Self> {
         let (committee, writer) = (state.committee(), state.node());
         let incarnation = state.get_highest_incarnation(chain).create_for_writer(writer, nonce)?;
-        let content = Announcement { epoch: committee.epoch(), node: chain, incarnation };
+        let content = Announcement::new(committee.epoch(), chain, incarnation);
         let announcement = SignedAnnouncement::new(content, committee, key);
         intake::store_announcement(&announcement, state, outbox);
         send_announcement(&announcement, |_| true, state, outbox);

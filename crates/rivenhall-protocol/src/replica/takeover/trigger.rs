@@ -100,7 +100,11 @@ impl Trigger {
         let has_backoff = chain != state.node()
             && match cause {
                 // More time cannot help a dead node.
-                Cause::Overdue(it) => demand.peers[it.get_writer().unwrap_or(chain)].is_connected,
+                Cause::Overdue(it) => {
+                    // U1: a legacy incarnation can name any node.
+                    let writer = it.get_writer().filter(|&it| state.committee().contains(it));
+                    demand.peers[writer.unwrap_or(chain)].is_connected
+                }
                 Cause::Silence(..) => demand.peers[chain].is_connected,
                 // A dead node needs a handover for each expiry. Only the first interrupts anybody.
                 Cause::Holding(_) => !state.get_chain(chain).is_handed_over(),

@@ -191,8 +191,7 @@ impl Fixture {
     }
 
     pub(crate) fn sign_announcement(&self, node: u16, incarnation: u64) -> SignedAnnouncement {
-        let announcement =
-            Announcement { epoch: 0, node: NodeId(node), incarnation: Incarnation(incarnation) };
+        let announcement = Announcement::new(0, NodeId(node), Incarnation(incarnation));
         Signed::new(announcement, &self.committee, &create_key(node))
     }
 
@@ -225,7 +224,7 @@ impl Fixture {
     ) -> SignedAnnouncement {
         let create_next = |it: Incarnation, _| it.create_for_writer(NodeId(writer), 0).unwrap();
         let incarnation = (0..round).fold(Incarnation(0), create_next);
-        let announcement = Announcement { epoch: 0, node: NodeId(chain), incarnation };
+        let announcement = Announcement::new(0, NodeId(chain), incarnation);
         Signed::new(announcement, &self.committee, &create_key(writer))
     }
 
@@ -271,9 +270,11 @@ impl Fixture {
     }
 
     pub(crate) fn sign_opening(&self, opening: &Opening, parent: &Batch) -> Batch {
-        let writer = opening.announcement.incarnation.get_writer();
+        let writer = opening.announcement.get_writer();
         let key = create_key(writer.unwrap_or(parent.header.sender).0);
-        opening.sign(self.draft_child(parent).fields, &self.committee, &key)
+        let draft = self.draft_child(parent);
+        let fields = if writer.is_some() { draft.end_legacy_history() } else { draft }.fields;
+        opening.sign(fields, &self.committee, &key)
     }
 
     /// An opening batch in which all acks report `parent`.
