@@ -53,7 +53,7 @@ struct NodeState {
     retry_time: Instant,
     /// Whether the last call failed with an error that `ConnectError::is_unauthenticated`.
     was_unauthenticated: bool,
-    /// Whether a call has timed out before its handshake ended, since the last handshake that did.
+    /// Whether a call has timed out before its handshake ended, since the last response.
     has_slow_handshake: bool,
 }
 
@@ -259,8 +259,7 @@ impl NodeSelector {
         let create_timeout_error = || Error::new_unresponsive(endpoint, call_timeout);
         let attempt = lazy_connection.connect();
         let result = timeout_at(call_deadline, attempt.clone()).await;
-        node.has_slow_handshake =
-            result.as_ref().map_or(true, |it| it.is_err() && node.has_slow_handshake);
+        node.has_slow_handshake |= result.is_err();
         node.was_unauthenticated = matches!(&result, Ok(Err(error)) if error.is_unauthenticated());
         let connection =
             result.map_err(|_| create_timeout_error())?.map_err(Error::from_connect_error)?;
@@ -272,7 +271,7 @@ impl NodeSelector {
         loop {
             let start = input.take_sample();
             if let Ok(result) = timeout_at(call_deadline, &mut response).await {
-                node.max_call_timeout = CALL_TIMEOUT;
+                (node.max_call_timeout, node.has_slow_handshake) = (CALL_TIMEOUT, false);
                 // A timeout keeps the connection, since a handshake adds to the load of a slow node.
                 if result.is_err() {
                     lazy_connection.discard_attempt(&attempt);
