@@ -84,6 +84,7 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [whole-batches](whole-batches.md) | Stored bytes inside the same RPC; cleartext on a Unix socket after the handshake |
 | [filter-turns](filter-turns.md) | Filters wait for their budget without a reservation |
 | [publisher-overload](publisher-overload.md) | Shared connections, gradual failovers, and a node that sheds streams while it is behind |
+| [publish-sessions](publish-sessions.md) | A session per producer in one call; a sibling tells a busy node from a paused one; filters share their reads |
 | [client-permissions](client-permissions.md) | A list of serial numbers, and hashes that count as payloads |
 | [certificate-renewal](certificate-renewal.md) | The ceremony, reloading at SIGHUP and graceful shutdown |
 | [host-faults](host-faults.md) | Waits, socket options, descriptors and standard error |
