@@ -272,7 +272,8 @@ impl Evidence {
 
     /// O7: the accused node. Only a liar's legacy header shares its incarnation with another signer (U1).
     pub fn signer(&self) -> NodeId {
-        self.0[usize::from(self.0[1].is_legacy())].signer()
+        let accused = &self.0[usize::from(self.0[1].is_legacy())];
+        accused.signer()
     }
 
     pub fn headers(&self) -> &[SignedHeader; 2] {
