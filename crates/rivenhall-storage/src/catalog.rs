@@ -34,6 +34,8 @@ pub(crate) struct Catalog {
     pub(crate) unsynced: UnsyncedLog,
     /// The size of the records after the checkpoint that the store was opened with.
     pub(crate) logged_bytes: u64,
+    /// Since the store was opened.
+    pub(crate) commit_count: u64,
     pub(crate) checkpoint_bytes: u64,
     /// The last record that the checkpoint covers.
     pub(crate) checkpoint_index: LogIndex,
@@ -53,6 +55,7 @@ impl Catalog {
             early: EarlyCursor::default(),
             unsynced: UnsyncedLog::default(),
             logged_bytes: 0,
+            commit_count: 0,
             checkpoint_bytes: 0,
             checkpoint_index: LogIndex(0),
             manifest: Arc::new(manifest),

@@ -314,6 +314,10 @@ impl NamedFile {
         self.write_at(group, offset)
     }
 
+    pub(crate) fn allocate(&self, offset: u64, size_bytes: u64) -> Result<()> {
+        self.add_context("write", self.file.allocate(offset, size_bytes))
+    }
+
     pub(crate) fn truncate(&self, size_bytes: u64) -> Result<()> {
         self.add_context("truncate", self.file.truncate(size_bytes))
     }

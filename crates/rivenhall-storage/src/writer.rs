@@ -322,6 +322,7 @@ impl Store {
             records.iter().for_each(|(_, record, _)| provisional.apply_record(record));
         }
         let mut catalog = self.catalog.write();
+        catalog.commit_count += 1;
         for (_, record, size_bytes) in records {
             catalog.logged_bytes += size_bytes;
             catalog.confirmed.apply_record(&record);

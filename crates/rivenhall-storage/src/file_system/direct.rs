@@ -113,6 +113,10 @@ impl File for DirectFile {
         Ok(())
     }
 
+    fn allocate(&self, offset: u64, size_bytes: u64) -> io::Result<()> {
+        self.file.allocate(offset, size_bytes)
+    }
+
     fn truncate(&self, size_bytes: u64) -> io::Result<()> {
         *self.tail.lock() = None;
         self.file.truncate(size_bytes)

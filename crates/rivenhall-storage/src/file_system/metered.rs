@@ -141,6 +141,19 @@ struct MeteredFile {
     size: Weak<FileSize>,
 }
 
+impl MeteredFile {
+    /// Runs `write` if the file may grow to `end_offset`.
+    fn extend_to(&self, end_offset: u64, write: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let Some(size) = self.size.upgrade() else { return write() };
+        size.extend_to(end_offset)?;
+        let result = write();
+        if result.is_err() {
+            size.set_bytes(self.get_size_bytes()?);
+        }
+        result
+    }
+}
+
 impl File for MeteredFile {
     fn get_size_bytes(&self) -> io::Result<u64> {
         self.inner.get_size_bytes()
@@ -156,15 +169,12 @@ impl File for MeteredFile {
 
     fn write_all_at(&self, slices: &mut [IoSlice<'_>], offset: u64) -> io::Result<()> {
         let end_offset = offset + slices.iter().map(|slice| slice.len() as u64).sum::<u64>();
-        let Some(size) = self.size.upgrade() else {
-            return self.inner.write_all_at(slices, offset);
-        };
-        size.extend_to(end_offset.next_multiple_of(self.inner.get_block_bytes()))?;
-        let result = self.inner.write_all_at(slices, offset);
-        if result.is_err() {
-            size.set_bytes(self.get_size_bytes()?);
-        }
-        result
+        let end_offset = end_offset.next_multiple_of(self.inner.get_block_bytes());
+        self.extend_to(end_offset, || self.inner.write_all_at(slices, offset))
+    }
+
+    fn allocate(&self, offset: u64, size_bytes: u64) -> io::Result<()> {
+        self.extend_to(offset + size_bytes, || self.inner.allocate(offset, size_bytes))
     }
 
     fn truncate(&self, size_bytes: u64) -> io::Result<()> {

@@ -55,6 +55,10 @@ pub trait File: Send + Sync {
     }
     /// Writes the concatenation of `slices`. After an error, any prefix may have been written.
     fn write_all_at(&self, slices: &mut [IoSlice<'_>], offset: u64) -> io::Result<()>;
+    /// Extends the file from `offset`, its end, by zeros. Their space is reserved, but need not be written.
+    fn allocate(&self, offset: u64, size_bytes: u64) -> io::Result<()> {
+        self.write_all_at(&mut [IoSlice::new(&vec![0; size_bytes as usize])], offset)
+    }
     fn truncate(&self, size_bytes: u64) -> io::Result<()>;
     fn sync_data(&self) -> io::Result<()>;
 }

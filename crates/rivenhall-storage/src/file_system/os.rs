@@ -6,6 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use rustix::buffer::spare_capacity;
+use rustix::fs::FallocateFlags;
 use rustix::fs::{Mode, OFlags};
 
 use super::direct::DirectFile;
@@ -154,6 +155,16 @@ impl File for OsFile {
             IoSlice::advance_slices(&mut slices, written_bytes);
         }
         Ok(())
+    }
+
+    fn allocate(&self, offset: u64, size_bytes: u64) -> io::Result<()> {
+        let allocate =
+            || rustix::fs::fallocate(&self.0, FallocateFlags::empty(), offset, size_bytes);
+        match rustix::io::retry_on_intr(allocate) {
+            // A file system that copies on write cannot reserve space.
+            Err(rustix::io::Errno::OPNOTSUPP) => self.truncate(offset + size_bytes),
+            result => Ok(result?),
+        }
     }
 
     fn truncate(&self, size_bytes: u64) -> io::Result<()> {

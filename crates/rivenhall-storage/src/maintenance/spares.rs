@@ -1,11 +1,12 @@
 //! Spare segments: files whose blocks are already written, so that a commit's sync has no
 //! allocation to journal. They are deleted segments, or are filled with zeros before the log has
-//! wrapped. Record tags make their old content invalid.
+//! wrapped. For large commits, a new one only reserves its space. Record tags make their old content invalid.
 
 use std::time::Duration;
 
 use rivenhall_protocol::DiskUsage;
 
+use crate::catalog::Catalog;
 use crate::directory::{FileName, NamedFile};
 use crate::error::{Result, ignore_disk_full};
 use crate::identity::Identity;
@@ -21,6 +22,9 @@ const MAX_SPARE_COUNT: usize = 6;
 /// Large enough for the allocation's cost to be small, and small enough that a commit that shares
 /// the disk with it waits for a few milliseconds at most.
 const FILL_STEP_BYTES: u64 = 2 << 20;
+/// From this mean size on, filling a spare costs the disk more than the commits' journal writes. A
+/// backlog makes commits larger, so it ends the filling (`journal/log-writes.md`).
+const LARGE_COMMIT_BYTES: u64 = 256 << 10;
 /// The log is busy if it grows by this much, or an eighth of a segment, per [`BUSY_INTERVAL`].
 const BUSY_BYTES: u64 = 8 << 20;
 const BUSY_INTERVAL: Duration = Duration::from_secs(1);
@@ -51,8 +55,10 @@ pub(super) struct SparePool {
     incomplete: Vec<Spare>,
     last_number: u64,
     is_log_busy: bool,
+    has_large_commits: bool,
     sampled_at: Duration,
     sampled_bytes: u64,
+    sampled_commit_count: u64,
 }
 
 impl SparePool {
@@ -144,8 +150,12 @@ impl SparePool {
         let Some(spare) = self.incomplete.last_mut() else { return Ok(false) };
         let Some(file) = spare.open_file(store)? else { return self.remove_spare(store) };
         let segment_bytes = store.get_segment_bytes();
-        let size_bytes = segment_bytes.min(spare.size_bytes + FILL_STEP_BYTES);
+        let step_bytes = if self.has_large_commits { segment_bytes } else { FILL_STEP_BYTES };
+        let size_bytes = segment_bytes.min(spare.size_bytes + step_bytes);
         match size_bytes.checked_sub(spare.size_bytes) {
+            Some(fill_bytes @ 1..) if self.has_large_commits => {
+                file.allocate(spare.size_bytes, fill_bytes)?
+            }
             Some(fill_bytes) => {
                 file.write_at([&vec![0; fill_bytes as usize][..]], spare.size_bytes)?
             }
@@ -160,11 +170,14 @@ impl SparePool {
     }
 
     fn sample_log_growth(&mut self, store: &Store, now: Duration) {
-        let logged_bytes = store.catalog.read().logged_bytes;
-        let is_busy =
-            logged_bytes - self.sampled_bytes >= BUSY_BYTES.min(store.get_segment_bytes() / 8);
+        let Catalog { logged_bytes, commit_count, .. } = *store.catalog.read();
+        let growth_bytes = logged_bytes - self.sampled_bytes;
+        let is_busy = growth_bytes >= BUSY_BYTES.min(store.get_segment_bytes() / 8);
         if is_busy || now >= self.sampled_at + BUSY_INTERVAL {
-            (self.is_log_busy, self.sampled_at, self.sampled_bytes) = (is_busy, now, logged_bytes);
+            self.has_large_commits = growth_bytes
+                > LARGE_COMMIT_BYTES * (commit_count - self.sampled_commit_count).max(1);
+            (self.is_log_busy, self.sampled_at) = (is_busy, now);
+            (self.sampled_bytes, self.sampled_commit_count) = (logged_bytes, commit_count);
         }
     }
 
