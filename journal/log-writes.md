@@ -67,3 +67,24 @@ it pays that once, and then compaction, catch-up and lagging subscribers read fr
 | Evict an old segment for each new one while the node is overloaded | The cost returns when that segment is recycled, and then on the commit path. |
 | Direct writes until a member lags | It moves the cost into every absence. |
 | Fill the whole log at the first start | Every development node would write gigabytes. |
+
+## Spares without zeros
+
+On 64 machines, the first pass cost the median node 0.18 cores of maintenance, and wrote every byte twice, also on a node that was behind. Zeros save each
+commit a journal write, which matters little to a large one. So while commits average over 256 KiB, a new spare only reserves its space with `fallocate`.
+A backlog makes commits larger, so it ends the filling by itself. No spare at all would be simpler, but a full file system needs one to delete anything.
+
+`node_cost --interval-ms 30` on ext4, in three alternating runs of the `simulation` profile, at a load average of 44 to 69:
+
+| First pass | Log, cores | Maintenance, cores | Written, MB/s | Their context switches per second | p99, ms |
+|---|---|---|---|---|---|
+| Zeros | 0.114, 0.108, 0.101 | 0.171, 0.101, 0.086 | 210, 219, 206 | 1,193, 1,209, 1,217 | 356, 384, 355 |
+| **Reserved** | 0.123, 0.165, 0.127 | 0.023, 0.021, 0.015 | 105, 105, 104 | 944, 858, 919 | 358, 359, 360 |
+
+The first touch of the page cache moves to the log's thread, so about 0.07 cores are saved, of 0.9.
+
+## What remains after the wrap
+
+With segments of 32 MiB, maintenance takes 0.04 cores, or 4% of the node: per segment about 270 reads of headers and acks for the carry file, and 17 syncs.
+It took 11% while it also saved fingerprints. The scrub is already cut to 0.5 MB/s by any load above 8 MB/s, so stopping it for a backlog was not built.
+The log's thread spends its time in one copy to the page cache, the checksums, and the sync's wake-ups.

@@ -126,6 +126,9 @@ copy exceeded 256 KiB, so that no later one was ever written.
 | Never overlap, and keep one copy beside the segment's sync | Not built. It is much simpler, but each of four steps waits half a sync: about 140 ms instead of 100. |
 | **Overlap while half of the last 16 syncs are within 25% of the fastest, which takes at least 4 ms** | Chosen. Otherwise the log works as at 5fc7d67, without copies. |
 
+My first version forgot the size. At the reference load, commits of 1 MB took a uniform 4 ms or more on a local disk, so they overlapped part of the time, and
+copying took 4% of the node's CPU time. A sync now counts only if it moves under 50 MB/s.
+
 Copies now take up to 1 MiB, and commits start 6 times per sync instead of 12.
 
 `experiments/shared_device.c` emulates one device for all nodes, and counts its work. One run of 8 s each, with the `simulation` profile (5fc7d67: its

@@ -12,6 +12,8 @@ use rivenhall_protocol::LogIndex;
 
 /// Below this, overlapping gains a message less than 10 ms.
 const MIN_SLOW_SYNC_TIME: Duration = Duration::from_millis(4);
+/// A sync that moves more is slow through its size, and copies would cost too much CPU time.
+const MAX_BYTES_PER_SECOND: f64 = 50e6;
 /// A third of a second with syncs of 20 ms.
 const SYNC_SAMPLE_COUNT: usize = 16;
 /// Overlapping commits start this many times per sync. Twice as many gain 4% at twice the cost.
@@ -21,22 +23,23 @@ const MAX_RUNNING_COUNT: usize = 8;
 /// B11: a commit that takes longer no longer delays subscribers. Most on a local SSD have ended by then.
 const STALL_TIMEOUT: Duration = Duration::from_millis(5);
 
-/// The durations of the segment's last syncs.
+/// The durations of the segment's last syncs, or `None` for those that were large.
 #[derive(Default)]
-pub struct SyncTimes(VecDeque<Duration>);
+pub struct SyncTimes(VecDeque<Option<Duration>>);
 
 impl SyncTimes {
-    pub fn record_sync(&mut self, duration: Duration) {
+    pub fn record_sync(&mut self, duration: Duration, size_bytes: u64) {
+        let is_small = size_bytes as f64 <= MAX_BYTES_PER_SECOND * duration.as_secs_f64();
         self.0.truncate(SYNC_SAMPLE_COUNT - 1);
-        self.0.push_front(duration);
+        self.0.push_front(is_small.then_some(duration));
     }
 
     /// The time between overlapping commits, or `None` if they should not overlap. A fixed latency is
     /// about the same for most syncs. A wait for the device or for a core is not, and more syncs would
     /// prolong it.
     pub fn get_overlap_interval(&self) -> Option<Duration> {
-        let min_time = *self.0.iter().min().filter(|&&it| it >= MIN_SLOW_SYNC_TIME)?;
-        let similar_count = self.0.iter().filter(|&&it| it <= min_time * 5 / 4).count();
+        let min_time = *self.0.iter().flatten().min().filter(|&&it| it >= MIN_SLOW_SYNC_TIME)?;
+        let similar_count = self.0.iter().flatten().filter(|&&it| it <= min_time * 5 / 4).count();
         (similar_count >= SYNC_SAMPLE_COUNT / 2).then(|| min_time / COMMITS_PER_SYNC)
     }
 }
@@ -102,16 +105,17 @@ mod tests {
     }
 
     #[test]
-    fn commits_overlap_only_while_syncs_are_slow_and_uniform() {
+    fn commits_overlap_only_while_syncs_are_slow_small_and_uniform() {
         let mut times = SyncTimes::default();
-        let mut get_interval_ms = |cycle_ms: &[u64]| {
+        let mut get_interval_ms = |cycle_ms: &[u64], size_bytes| {
             let durations = cycle_ms.iter().cycle().map(|&it| Duration::from_millis(it));
-            durations.take(SYNC_SAMPLE_COUNT).for_each(|it| times.record_sync(it));
+            durations.take(SYNC_SAMPLE_COUNT).for_each(|it| times.record_sync(it, size_bytes));
             times.get_overlap_interval().map(|it| it.as_millis())
         };
-        assert_eq!(get_interval_ms(&[3]), None);
-        assert_eq!(get_interval_ms(&[24, 25, 29, 90]), Some(4));
-        assert_eq!(get_interval_ms(&[24, 35, 50, 90]), None);
-        assert_eq!(get_interval_ms(&[60]), Some(10));
+        assert_eq!(get_interval_ms(&[3], 0), None);
+        assert_eq!(get_interval_ms(&[24, 25, 29, 90], 0), Some(4));
+        assert_eq!(get_interval_ms(&[24, 35, 50, 90], 0), None);
+        assert_eq!(get_interval_ms(&[60], 2 << 20), Some(10));
+        assert_eq!(get_interval_ms(&[6], 1 << 20), None);
     }
 }

@@ -24,7 +24,7 @@ pub struct PendingSync {
 #[derive(Clone, Copy)]
 pub(crate) enum SyncTarget {
     /// With the last record that was written before the sync.
-    Segment(LogIndex),
+    Segment { last_index: LogIndex, size_bytes: u64 },
     /// With the index that it states.
     Mark(LogIndex),
     /// With its file number.
@@ -35,8 +35,13 @@ pub(crate) enum SyncTarget {
 pub struct FinishedSync(pub(crate) Result<SyncTarget>);
 
 impl PendingSync {
-    pub fn is_segment_sync(&self) -> bool {
-        matches!(self.target, SyncTarget::Segment(_))
+    /// How many bytes it adds to the segment. `None` if it is of another file.
+    pub fn get_segment_bytes(&self) -> Option<u64> {
+        if let SyncTarget::Segment { size_bytes, .. } = self.target {
+            Some(size_bytes)
+        } else {
+            None
+        }
     }
 
     /// Blocks until the disk has answered.

@@ -40,6 +40,8 @@ pub struct StoreWriter {
     synced_index: LogIndex,
     /// The index that the mark states durably.
     marked_index: LogIndex,
+    /// Written since the segment's last sync has started.
+    unsynced_bytes: u64,
     is_segment_syncing: bool,
     is_mark_syncing: bool,
     due_syncs: VecDeque<PendingSync>,
@@ -86,6 +88,7 @@ impl StoreWriter {
             written_end: None,
             synced_index,
             marked_index: LogIndex(0),
+            unsynced_bytes: 0,
             is_segment_syncing: false,
             is_mark_syncing: false,
             due_syncs: VecDeque::new(),
@@ -132,7 +135,7 @@ impl StoreWriter {
     pub fn finish_sync(&mut self, sync: FinishedSync) -> Result<()> {
         self.advance_after(|writer| {
             match sync.0? {
-                SyncTarget::Segment(index) => {
+                SyncTarget::Segment { last_index: index, .. } => {
                     (writer.synced_index, writer.is_segment_syncing) = (index, false);
                     writer.tail_copies.handle_segment_sync(index);
                 }
@@ -180,7 +183,10 @@ impl StoreWriter {
             && end.index.0 - 1 > self.synced_index.0
             && !std::mem::replace(&mut self.is_segment_syncing, true)
         {
-            let target = SyncTarget::Segment(LogIndex(end.index.0 - 1));
+            let target = SyncTarget::Segment {
+                last_index: LogIndex(end.index.0 - 1),
+                size_bytes: std::mem::take(&mut self.unsynced_bytes),
+            };
             // First, because the thread that has written the commit then runs it.
             self.due_syncs.push_front(PendingSync { target, file, store: None });
         }
@@ -278,6 +284,7 @@ impl StoreWriter {
         let last_index = records[record_count - 1].0;
         let offset = start.offset + records.iter().map(|&(.., size)| size).sum::<u64>();
         self.written_end = Some(Position { index: LogIndex(last_index.0 + 1), offset });
+        self.unsynced_bytes += offset - start.offset;
         let needs_proof = records.iter().any(|(_, record, _)| needs_proof(record, node));
         self.running.push_back(Commit { records, last_index, needs_proof });
         let commit = WrittenCommit { last_index, offset: start.offset, records: written };

@@ -155,12 +155,13 @@ impl Committer {
     /// Runs `sync`, or else commits the queued records. Continues while the writer has more work.
     fn run_job(self: &Arc<Self>, mut sync: Option<PendingSync>) -> Result<()> {
         loop {
-            let started_at =
-                sync.as_ref().filter(|it| it.is_segment_sync()).map(|_| Instant::now());
-            let finished = sync.map(PendingSync::run);
-            let sync_time = started_at.map(|time| time.elapsed());
+            let (started_at, segment_bytes) =
+                (Instant::now(), sync.as_ref().and_then(PendingSync::get_segment_bytes));
+            let (finished, sync_time) = (sync.map(PendingSync::run), started_at.elapsed());
             let mut state = self.state.lock();
-            sync_time.into_iter().for_each(|duration| state.sync_times.record_sync(duration));
+            if let Some(size_bytes) = segment_bytes {
+                state.sync_times.record_sync(sync_time, size_bytes);
+            }
             let result = match finished {
                 Some(finished) => state.writer.finish_sync(finished),
                 None => {

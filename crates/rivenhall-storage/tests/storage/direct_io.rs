@@ -4,10 +4,11 @@
 use std::io::{ErrorKind, IoSlice};
 use std::sync::Arc;
 
+use rivenhall_protocol::{LogIndex, Record};
 use rivenhall_storage::{FileSystem, OsFileSystem, StoreOptions, format_store};
 
 use crate::cluster::COMMITTEE;
-use crate::fixture::{HistoryStore, NODE, SMALL_OPTIONS};
+use crate::fixture::{HistoryStore, NODE, SMALL_OPTIONS, create_id};
 
 #[test]
 fn appends_of_any_size_and_alignment_are_read_back() {
@@ -51,4 +52,32 @@ fn store_keeps_its_history_when_restarts_switch_the_mode() {
         assert_eq!(store.reader.get_size_bytes(), sizes.sum::<u64>());
     }
     HistoryStore::open(open_directory(), SMALL_OPTIONS).unwrap().assert_complete();
+}
+
+#[test]
+fn large_commits_get_a_reserved_spare_in_one_step() {
+    for direct_io in [false, true] {
+        let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let open_directory = || OsFileSystem::open(&directory).unwrap();
+        format_store(Arc::new(open_directory()), &COMMITTEE, NODE, [1; 32]).unwrap();
+        let options = StoreOptions { direct_io, segment_bytes: 4 << 20, ..SMALL_OPTIONS };
+        let mut store = HistoryStore::open(open_directory(), options).unwrap();
+        for index in 1..=2 {
+            let record = Record::Showing(vec![create_id(0, 0); 300_000]);
+            store.state.apply(&record);
+            store.writer.commit(vec![(LogIndex(index), record)]).unwrap();
+            store.run_maintenance().unwrap();
+            let entries = std::fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap());
+            let (mut spare_count, mut size_bytes) = (0, 0);
+            for (name, metadata) in entries.map(|it| (it.file_name(), it.metadata().unwrap())) {
+                let is_spare = name.to_str().unwrap().ends_with(".spare");
+                spare_count += usize::from(is_spare && metadata.len() == options.segment_bytes);
+                size_bytes += metadata.len();
+            }
+            assert_eq!((spare_count, size_bytes), (1, store.reader.get_size_bytes()));
+        }
+        drop(store);
+        let store = HistoryStore::open(open_directory(), options).unwrap();
+        assert_eq!(store.state.last_index(), LogIndex(2));
+    }
 }
