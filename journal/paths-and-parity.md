@@ -24,7 +24,13 @@ Each cell has the p99 in ms at the 90th percentile node in the worst and in the 
 
 | Loss; packet bytes | Goal | One path | **One path, parity** | Two paths | Two paths, parity |
 |---|---|---|---|---|---|
-LOSS
+| 0.1%; 60,000 | 500 | 427; 427; 8.3 | 384; 364; 14.2 | 390; 376; 14.1 | 386; 367; 24.5 |
+| 1%; 60,000 | 700 | 550; 514; 11.3 | 383; 366; 17.9 | 477; 460; 15.7 | 383; 366; 30.9 |
+| 0.1%; 1,500 | 500 | 466; 421; 11.9 | 374; 360; 14.6 | 408; 387; 17.1 | 374; 359; 23.3 |
+| 1%; 1,500 | 700 | 684; 582; 16.3 | 382; 359; 17.2 | 648; 565; 20.5 | 385; 360; 27.3 |
+| 0.1%, and 21 silent | 1,000 | 1,367; 619; 6.9 | 1,391; 500; 11.7 | 1,228; 586; 8.4 | 1,412; 500; 14.8 |
+| 0.1%, and 21 dropping liars | 1,000 | 1,079; 459; 13.7 | 1,055; 706; 25.4 | 920; 410; 13.3 | 1,015; 393; 25.2 |
+
 **Parity beats a second path, so it stays.** At 1% it is 90 to 200 ms faster for about the same bytes. At 0.1% with large packets they are equal. Two paths
 add nothing to parity. TCP alone also meets the goals in this model, but on [real machines](packet-loss.md#parity-against-tcp-alone-on-64-machines) it took 535 to 1,723 ms.
 
@@ -34,4 +40,20 @@ The same cells. Parity is on where there is loss.
 
 | Case | Goal | **One path** | Two paths |
 |---|---|---|---|
-OTHER
+| No fault | 450 | 383; 381; 7.6 | 381; 380; 14.0 |
+| 3 nodes with 1 core for 3 s |  | 652; 376; 8.9 | 474; 376; 13.6 |
+| 1 node paused for 3 s | Within 10% | 678; 367; 8.0 | Not run |
+| 21 silent | 750 | 1,460; 500; 6.5 | 1,415; 499; 8.4 |
+| 21 liars take credit and send nothing | 750 | 1,424; 519; 7.3 | Not run |
+| 21 liars ack, and forward and serve nothing | 750 | 1,022; 390; 12.7 | 937; 394; 13.0 |
+| The same, on all links of one node | 750 | 1,717; 431; 12.6 | Not run |
+| That node itself |  | 2,523; 1,941; 12.6 | Not run |
+| 13 such liars, 0.05% loss, a region paused for 5 s: the last of the other nodes | 1,500 | Not run | 1,490; 409; 26.9 |
+| The last node of that region, until 10 s after its return | Current | Not run | 12,701; 2,214; 26.9 |
+| A jump from idle | 1,000 | 386; 386; 7.6 | 384; 383; 13.9 |
+| The same on new connections |  | 562; 383; 7.6 | 682; 380; 14.0 |
+| 100,000/s for 10 s, on 2.6 to 3.8 cores | Drains in 5 s | 397; 365; 7.7 | 404; 366; 14.1 |
+
+**One path is the default.** It is the only one within 10 times the payload, and takes 0.11 cores less. A second path does not shorten the onset of silent or lying nodes,
+because with a third of the nodes faulty, both paths of many feeds fail. It does hide a starved relay, which is the usual fault of
+[real machines](reference-runs.md). So it stays as `protocol.second_path`.
