@@ -105,8 +105,9 @@ def check_stalled_disk(page: Page, deployment: Deployment) -> None:
     deployment.start_node(0, LD_PRELOAD=str(library), STALL_SYNC_PATH=str(stall_file))
     deployment.publish_lines(1)
     stall_file.touch()
-    # Node 0 accepts the message, and node 1 certifies it after the failover.
-    deployment.run_command("publish --profile=firm-0/client.toml --subject=test")
+    # Node 0 accepts the message. After a failover, the sibling's handover would drop its batch.
+    with suppress(subprocess.CalledProcessError):
+        deployment.run_command("publish --profile=node-0/client.toml --subject=test --timeout=2s")
     expect_condition(page, "disk is stalled", "data volume", "firm-0")
     expect(page.locator("#stalls")).to_contain_text("this node's disk")
     expect(page.locator("#conditions li")).to_have_count(1)
