@@ -186,8 +186,8 @@ impl Node {
         self.supervisor.stop_token().cancelled().await;
     }
 
-    /// Stops accepting clients and publishes, and waits until the accepted ones have their receipts.
-    /// The wait ends early without a quorum.
+    /// Stops accepting clients and publishes, and waits until the accepted ones have their receipts,
+    /// and a sibling has this node's tokens (O3). The wait ends early without a quorum.
     pub async fn drain(&self) {
         self.reloader.ports.grpc.set_socket(None);
         self.reloader.ports.http.set_socket(None);
@@ -196,7 +196,7 @@ impl Node {
             matches!(readiness, Readiness::Refusing(RefusalReason::NoQuorum { .. }))
         };
         tokio::select! {
-            () = self.supervisor.drain() => {}
+            _ = async { tokio::join!(self.supervisor.drain(), self.engine.transfer_tokens()) } => {}
             _ = readiness.wait_for(is_without_quorum) => {}
             () = tokio::time::sleep(DRAIN_TIMEOUT) => {
                 tracing::warn!("stopping before all publishes have a receipt; clients retry them");

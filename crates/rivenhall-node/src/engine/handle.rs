@@ -17,6 +17,8 @@ use tokio::time::Instant;
 use super::consumers::ConsumerRequest;
 use crate::metrics::Metrics;
 
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
 /// The clients' quotas bound this queue before it is full. Otherwise each request of a waiting stream
 /// would take a turn of its own, and a backlog would lower the throughput.
 const REQUEST_QUEUE_LENGTH: usize = 65_536;
@@ -98,6 +100,7 @@ pub(super) enum Request {
     },
     Overflow(SessionId, ProducerName, u64),
     Probe,
+    Drain,
     Inspect(Box<dyn FnOnce(&Replica) + Send>),
     Consumer(ConsumerRequest),
 }
@@ -196,6 +199,15 @@ impl EngineHandle {
 
     pub(crate) async fn request_probe(&self) -> Result<(), EngineStopped> {
         self.requests.send(Request::Probe).await.map_err(|_| EngineStopped)
+    }
+
+    /// O3: transfers this node's tokens to a sibling, and waits until that is delivered.
+    pub(crate) async fn transfer_tokens(&self) -> Result<(), EngineStopped> {
+        self.requests.send(Request::Drain).await.map_err(|_| EngineStopped)?;
+        while self.inspect_replica(Replica::is_draining).await? {
+            tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 
     /// C1: why the node is not current, and the age of the peers' reports that it has caught up with.

@@ -247,6 +247,7 @@ impl Engine {
                 self.replica.handle_overflow(session, producer, first_number);
             }
             Request::Consumer(request) => self.commits.handle_request(request, &mut self.replica),
+            Request::Drain => self.replica.start_drain(),
             Request::Probe => self.replica.request_probe(),
             Request::Inspect(inspect) => inspect(&self.replica),
         }

@@ -380,6 +380,26 @@ impl Replica {
         self.freshness.prober.is_requested = true;
     }
 
+    /// O3: prepares a stop. The node transfers its tokens to a connected sibling, if it has one, and
+    /// then refuses new messages. The driver should run it while [`Self::is_draining`] holds.
+    pub fn start_drain(&mut self) {
+        let Self { peers, state, .. } = &*self;
+        let is_usable = |&sibling: &NodeId| {
+            let chain = state.get_chain(sibling);
+            peers[sibling].is_connected && chain.evidence.is_none() && !chain.is_handed_over()
+        };
+        let recipient = state.committee().list_siblings(state.node()).find(is_usable);
+        if let Some(recipient) = recipient
+            && state.find_missing_cut(state.node()).is_none()
+        {
+            self.batcher.start_drain(recipient);
+        }
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.batcher.is_draining(&self.state)
+    }
+
     /// Counts a frame from `peer` that [`PeerMessage::decode`] rejected.
     pub fn handle_fault(&mut self, peer: NodeId, reason: &'static str) {
         self.peers.count_fault(peer, reason);

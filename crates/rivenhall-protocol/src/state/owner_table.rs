@@ -91,20 +91,20 @@ impl OwnerTable {
         self.assign_token(token, Assignment { owner: recipient, source: Some(source) });
     }
 
-    /// O5: gives `signer` the tokens that the chain of `source` owns within `dependencies`. A token
+    /// O3, O5: gives `recipient` the tokens that the chain of `source` owns within `dependencies`. A token
     /// whose transfer is concurrent with the handover stays with that chain.
     pub(crate) fn hand_over(
         &mut self,
         source: (NodeId, Height),
         dependencies: &Position,
-        signer: NodeId,
+        recipient: NodeId,
         firm: &[NodeId],
     ) {
         let create_key = |source_batch| Assignment { owner: source.0, source: source_batch };
         let ranges = firm.iter().map(|&chain| {
             create_key(Some((chain, Height(0))))..=create_key(Some((chain, dependencies[chain])))
         });
-        let (assignment, mut root) = (Assignment { owner: signer, source: Some(source) }, None);
+        let (assignment, mut root) = (Assignment { owner: recipient, source: Some(source) }, None);
         for range in ranges.chain([create_key(None)..=create_key(None)]) {
             for (_, id) in Vec::from_iter(self.roots.extract_if(range, |_, _| true)) {
                 root = Some(self.unite_sets(root.unwrap_or(id), id, assignment));

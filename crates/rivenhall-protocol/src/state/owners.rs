@@ -73,7 +73,12 @@ impl Owners {
     ) {
         let source = (header.sender, header.height);
         if let Some(table) = self.get_table_mut(firm) {
-            transfers.iter().for_each(|(&token, &to)| table.transfer_token(token, source, to));
+            for (&token, &recipient) in transfers {
+                match token {
+                    Token::All => table.hand_over(source, &header.dependencies, recipient, firm),
+                    _ => table.transfer_token(token, source, recipient),
+                }
+            }
             if header.is_handover() {
                 table.hand_over(source, &header.dependencies, header.signer(), firm);
             }

@@ -41,8 +41,10 @@ impl PendingTransfers {
 
     /// Whether a batch of `chain` up to `max_height` transfers `token`.
     fn contains(&self, chain: NodeId, token: Token, max_height: Height) -> bool {
-        let range = (chain, token, Height(0))..=(chain, token, max_height);
-        self.by_token.range(range).next().is_some()
+        [token, Token::All].into_iter().any(|token| {
+            let range = (chain, token, Height(0))..=(chain, token, max_height);
+            self.by_token.range(range).next().is_some()
+        })
     }
 }
 
@@ -80,7 +82,7 @@ impl DurableState {
                 (Some(it), _) => it.owner == chain && it.is_within(dependencies),
                 // An undelivered ancestor may have created the producer.
                 (None, Token::Producer(key)) => self.get_chain(chain).get_acked_number(key) > 0,
-                (None, _) => false,
+                (None, _) => token == Token::All,
             }
     }
 

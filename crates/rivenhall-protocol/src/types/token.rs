@@ -23,8 +23,10 @@ pub enum Token {
     /// For number 1 of all other producers of the firm.
     FirmNamespace,
     /// Stands for each producer that an earlier release has created, until that is transferred. Only
-    /// a handover moves it.
+    /// a handover or [`Self::All`] moves it.
     LegacyProducers,
+    /// Only in a transfer: every other token that the chain owns there, as in a handover.
+    All,
 }
 
 /// Each token with its recipient.
@@ -80,7 +82,7 @@ impl TokenChanges {
         for (token, &recipient) in &changes.transfers {
             let is_sibling = committee.list_siblings(header.sender).any(|it| it == recipient);
             check(is_sibling, "the recipient of a token is not a sibling")?;
-            check(*token != Token::LegacyProducers, "only a handover moves that token")?;
+            check(*token != Token::LegacyProducers, "that token cannot be transferred alone")?;
             // Nodes forget an expired producer at different times.
             check(!token.is_expired(header.producer_expiry_unix_ms), "a producer has expired")?;
         }

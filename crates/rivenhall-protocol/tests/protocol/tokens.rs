@@ -269,3 +269,51 @@ fn o9_skip_keeps_the_later_owner_of_each_token() {
         assert_eq!(node.replica.durable_state().owners(), peer.replica.durable_state().owners());
     }
 }
+
+#[test]
+fn o3_transfer_of_all_tokens_moves_only_those_within_its_causal_past() {
+    let fixture = Fixture::with_firms(7, 3);
+    let created = fixture.create_chain(0, 1, "a").remove(0);
+    let all = fixture.draft_child(&created).sign_transfer(Token::All, 1);
+    let late = fixture.draft_child(&all).add_message(create_message("p", 2, "a")).sign();
+    let concurrent = fixture.draft_first(2).sign_transfer(Token::NodeNamespace(NodeId(2)), 0);
+    let mut node = Node::new(&fixture, 6);
+    node.receive_certified_batches(&[concurrent]);
+    node.receive_batches([&created, &all]);
+    assert!(!is_acked(&node, &late));
+    node.receive_certificate(&[created, all]);
+    assert!(!is_acked(&node, &late));
+    for (producer, number, is_expected) in [("p", 2, true), ("q", 1, true), ("~2:1-a", 1, false)] {
+        let draft = fixture.draft_first(1).set_dependency(0, 2).set_dependency(2, 1);
+        let batch = draft.add_message(create_message(producer, number, "b")).sign();
+        assert_eq!(is_acked(&node, &batch), is_expected, "{producer}");
+    }
+}
+
+#[test]
+fn o3_stopping_node_sends_its_queue_and_then_its_tokens() {
+    let mut cluster = Cluster::new(&Fixture::with_firms(4, 2));
+    cluster.run_for(2 * SECOND);
+    cluster.nodes[0].submit_numbers(1, 1..=2, "a");
+    cluster.nodes[0].replica.start_drain();
+    assert!(cluster.nodes[0].replica.is_draining());
+    cluster.run_for(50 * MILLISECOND);
+    assert!(!cluster.nodes[0].replica.is_draining());
+    assert!(matches!(cluster.nodes[0].take_events(1)[..], [SessionEvent::Certified(_)]));
+
+    cluster.nodes[0].submit_numbers(1, 3..=3, "a");
+    cluster.run_for(50 * MILLISECOND);
+    assert!(matches!(cluster.nodes[0].take_events(1)[..], [SessionEvent::Refused(_)]));
+    cluster.nodes[1].submit_numbers(1, 3..=3, "a");
+    run_without(&mut cluster, 0, 50 * MILLISECOND);
+    assert!(matches!(cluster.nodes[1].take_events(1)[..], [SessionEvent::Certified(_)]));
+}
+
+#[test]
+fn o3_stopping_node_without_a_connected_sibling_keeps_its_tokens() {
+    let mut cluster = Cluster::new(&Fixture::with_firms(4, 2));
+    cluster.run_for(2 * SECOND);
+    cluster.nodes[0].replica.handle_disconnected(NodeId(1));
+    cluster.nodes[0].replica.start_drain();
+    assert!(!cluster.nodes[0].replica.is_draining());
+}

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::admission::Draft;
 use super::session::{OVERLOAD_TIMEOUT, Pause, Session};
-use super::transfers::Transfers;
+use super::transfers::{Drain, Transfers};
 use super::wait_list::WaitList;
 use crate::crypto::SigningKey;
 use crate::replica::broadcast::pacer::Pacer;
@@ -23,6 +23,7 @@ use crate::types::names::ProducerName;
 use crate::types::output::{
     ClientId, Outgoing, Output, Receipt, RefusalReason, SessionEvent, SessionId,
 };
+use crate::types::token::{Token, TokenChanges};
 use crate::types::submission::Submission;
 use crate::wire::feed::{Lane, MIN_STRIPED_BYTES};
 
@@ -71,6 +72,7 @@ pub(crate) struct Batcher {
     virtual_time: u64,
     wait_list: WaitList,
     transfers: Transfers,
+    drain: Option<Drain>,
     /// O3: the sessions in `wait_list` that lack a token.
     token_waiters: BTreeSet<SessionId>,
     /// O8: the sessions in `wait_list` that wait for `verified_at` to rise.
@@ -138,6 +140,20 @@ impl Batcher {
             self.token_waiters.remove(&id);
             self.probe_waiters.remove(&id);
         }
+    }
+
+    /// O3: transfers every token to `recipient` after the queued messages, and then refuses new ones.
+    pub(crate) fn start_drain(&mut self, recipient: NodeId) {
+        self.drain.get_or_insert(Drain::Due { recipient });
+    }
+
+    /// Whether the transfer of [`Self::start_drain`] is undelivered, and can still be delivered.
+    pub(crate) fn is_draining(&self, state: &DurableState) -> bool {
+        self.may_transfer
+            && self.drain.is_some_and(|drain| match drain {
+                Drain::Due { .. } => true,
+                Drain::Sent(height) => state.own_chain().delivered_height() < height,
+            })
     }
 
     /// O8: this follows [`Self::advance`] in a step, so the sessions that it wakes run in the next.
@@ -208,7 +224,12 @@ impl Batcher {
 
     pub(crate) fn get_timeout(&self) -> Option<Duration> {
         let runnable_at = (!self.run_queue.is_empty()).then_some(Duration::ZERO);
-        let control_at = self.transfers.get_timeout().filter(|_| self.may_transfer);
+        let control_at = match self.drain {
+            None => self.transfers.get_timeout(),
+            Some(Drain::Due { .. }) => Some(Duration::ZERO),
+            Some(Drain::Sent(_)) => None,
+        };
+        let control_at = control_at.filter(|_| self.may_transfer);
         let due_times =
             [runnable_at, self.empty_batch_at, self.wait_list.get_first_deadline(), control_at];
         Some(due_times.into_iter().flatten().min()?.max(self.next_draft_at))
@@ -273,6 +294,8 @@ impl Batcher {
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) {
+        let is_drained = matches!(self.drain, Some(Drain::Sent(_)));
+        let outage = outage.or(is_drained.then_some(RefusalReason::NumberUnconfirmed));
         // An outage refuses the waiting sessions too, so that their clients can fail over.
         let wake_time = if outage.is_some() && !self.had_outage { Duration::MAX } else { now };
         self.had_outage = outage.is_some();
@@ -292,10 +315,28 @@ impl Batcher {
         if self.may_transfer
             && let draft = Draft::new(state, None, true)
             && !draft.is_full()
-            && let Some(changes) = self.transfers.take_changes(now, state)
+            && let Some(changes) = self.take_changes(now, draft.height(), state)
         {
             outbox.counters.check(changes.transfers.is_empty(), Counter::TokensTransferred);
             send_batch(Arc::new(draft.seal_control(&changes, key)), state, outbox);
+        }
+    }
+
+    /// The body of a control batch at `height`, if one is due.
+    fn take_changes(
+        &mut self,
+        now: Duration,
+        height: Height,
+        state: &DurableState,
+    ) -> Option<TokenChanges> {
+        match self.drain {
+            None => self.transfers.take_changes(now, state),
+            Some(Drain::Due { recipient }) if self.run_queue.is_empty() => {
+                self.drain = Some(Drain::Sent(height));
+                let transfers = [(Token::All, recipient)].into();
+                Some(TokenChanges { transfers, ..TokenChanges::default() })
+            }
+            Some(_) => None,
         }
     }
 

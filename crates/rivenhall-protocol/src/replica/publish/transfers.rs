@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::state::DurableState;
 use crate::types::batch::VerifiedBatch;
-use crate::types::ids::NodeId;
+use crate::types::ids::{Height, NodeId};
 use crate::types::token::{Token, TokenChanges};
 
 /// Above the time that a transfer takes between the most distant regions.
@@ -21,6 +21,13 @@ const MAX_REQUEST_COUNT: usize = 1 << 16;
 struct Need {
     expires_at: Duration,
     request_at: Duration,
+}
+
+/// O3: a stopping node transfers all its tokens, which saves its siblings a takeover.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Drain {
+    Due { recipient: NodeId },
+    Sent(Height),
 }
 
 #[derive(Clone, Debug, Default)]
@@ -63,9 +70,8 @@ impl Transfers {
             && height > state.get_chain(sender).delivered_height()
         {
             let requests = self.requests.entry(sender).or_default();
-            for &token in
-                changes.requests.iter().take(MAX_REQUEST_COUNT.saturating_sub(requests.len()))
-            {
+            let tokens = changes.requests.iter().filter(|&&token| token != Token::All);
+            for &token in tokens.take(MAX_REQUEST_COUNT.saturating_sub(requests.len())) {
                 requests.entry(token).or_insert((now, now)).1 = now + 2 * REQUEST_INTERVAL;
             }
             self.schedule_check();
