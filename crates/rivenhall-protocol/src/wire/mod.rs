@@ -4,8 +4,8 @@
 pub(crate) mod codec;
 pub(crate) mod compact_ack;
 pub(crate) mod datagram;
-pub(crate) mod feed;
 pub(crate) mod governance_message;
+pub(crate) mod link;
 pub(crate) mod parity;
 pub(crate) mod probe;
 pub(crate) mod recovery_message;
@@ -20,8 +20,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use self::codec::Encoded;
-use self::feed::RelayRequest;
 use self::governance_message::GovernanceMessage;
+use self::link::LinkUpdate;
 use self::probe::Probe;
 use self::recovery_message::RecoveryMessage;
 use self::snapshot_message::SnapshotMessage;
@@ -39,8 +39,8 @@ use crate::types::range::{Range, RangeId, RangeProof, RangeRequest, RangeRespons
 /// Peers compare this in their handshake. It rises with every change to a frame's encoding.
 pub const WIRE_VERSION: u32 = 5;
 
-/// How many requests for gaps and ranges a node has outstanding at one peer.
-pub const MAX_REQUESTS_PER_PEER: usize = 16;
+/// How many requests for batches, certificates and ranges a node has outstanding at one peer.
+pub const MAX_REQUESTS_PER_PEER: usize = 64;
 
 /// A message that has passed every check that needs no state.
 #[derive(Clone, Debug)]
@@ -57,23 +57,12 @@ pub enum PeerMessage {
     Recovery(RecoveryMessage),
     RangeRequest(RangeRequest),
     RangeResponse(RangeResponse),
-    /// B9: asks for the newest ack of each of the `signers`, if that reports the delivery of this batch.
-    ReportRequest {
-        chain: NodeId,
-        height: Height,
-        /// In ascending order.
-        signers: Vec<NodeId>,
-    },
     /// G6: whether the receiver's firm exceeds its share of the sender's disk.
     ShareExceeded(bool),
     /// D4: the sender's disk capacity in bytes, which limits the producers that it acks.
     DiskCapacity(u64),
-    RelayRequest(RelayRequest),
+    Link(Box<LinkUpdate>),
     Probe(Probe),
-    /// C2: how far the sender and its subscribers are behind.
-    LagReport {
-        lag_ms: u16,
-    },
 }
 
 /// A message as a transport receives it.
@@ -90,25 +79,6 @@ pub struct Fetch {
     pub chain: NodeId,
     pub first: Height,
     pub last: Height,
-    /// The batches in that range that the requester holds already.
-    pub excluded: HeightMask,
-}
-
-/// One bit for each of as many consecutive heights as a default window has.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HeightMask([u64; 4]);
-
-impl HeightMask {
-    pub(crate) const LENGTH: usize = 8 * size_of::<Self>();
-
-    /// Panics unless `offset` is below 256.
-    pub fn insert(&mut self, offset: usize) {
-        self.0[offset / 64] |= 1 << (offset % 64);
-    }
-
-    pub(crate) fn contains(&self, offset: usize) -> bool {
-        self.0.get(offset / 64).is_some_and(|word| word >> (offset % 64) & 1 == 1)
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -133,11 +103,9 @@ enum Frame<'a> {
     RangeAbsent(RangeId),
     Range(Cow<'a, RangeProof>),
     Shard(RangeId, NodeId, Cow<'a, [Digest]>, Option<Cow<'a, RangeProof>>),
-    RelayRequest(RelayRequest),
+    Link(Cow<'a, LinkUpdate>),
     ShareExceeded(bool),
-    LagReport(u16),
     Probe(Probe),
-    ReportRequest(NodeId, Height, Vec<NodeId>),
     DiskCapacity(u64),
     Governance(Cow<'a, GovernanceMessage>),
 }
@@ -174,6 +142,15 @@ pub fn encode_shard(shard: &Shard, proof: Option<&RangeProof>) -> Encoded {
 }
 
 impl PeerMessage {
+    /// Whether it may cross regions in a datagram with parity, instead of waiting behind a lost segment.
+    pub fn is_datagram_eligible(&self) -> bool {
+        match self {
+            // A later update repeats or replaces the rest.
+            Self::Link(it) => it.subscriptions.is_empty() && it.sequence.or(it.echo).is_some(),
+            _ => matches!(self, Self::Ack(_) | Self::Batch(_)),
+        }
+    }
+
     pub fn encode(&self) -> Encoded {
         match self {
             Self::Batch(batch) => encode_batch(batch.signed_header(), batch.body()),
@@ -184,15 +161,11 @@ impl PeerMessage {
             Self::Governance(message) => Frame::Governance(Cow::Borrowed(message)).encode(),
             Self::Fetch(fetch) => Frame::Fetch(*fetch).encode(),
             Self::FetchDone(fetch) => Frame::FetchDone(*fetch).encode(),
-            Self::ReportRequest { chain, height, signers } => {
-                Frame::ReportRequest(*chain, *height, signers.clone()).encode()
-            }
             Self::ShareExceeded(is_exceeded) => Frame::ShareExceeded(*is_exceeded).encode(),
             Self::DiskCapacity(size_bytes) => Frame::DiskCapacity(*size_bytes).encode(),
             Self::Recovery(message) => Frame::Recovery(message.clone()).encode(),
-            Self::RelayRequest(request) => Frame::RelayRequest(request.clone()).encode(),
+            Self::Link(update) => Frame::Link(Cow::Borrowed(update)).encode(),
             Self::Probe(probe) => Frame::Probe(probe.clone()).encode(),
-            Self::LagReport { lag_ms } => Frame::LagReport(*lag_ms).encode(),
             Self::RangeRequest(request) => Frame::RangeRequest(*request).encode(),
             Self::RangeResponse(RangeResponse::Absent(id)) => Frame::RangeAbsent(*id).encode(),
             Self::RangeResponse(RangeResponse::Whole(range)) => encode_range(&range.to_range()),
@@ -276,9 +249,9 @@ impl PeerMessage {
                 message.validate(committee)?;
                 Self::Snapshot(Arc::new(message.into_owned()))
             }
-            Frame::RelayRequest(request) => {
-                request.validate(committee)?;
-                Self::RelayRequest(request)
+            Frame::Link(update) => {
+                update.validate(committee)?;
+                Self::Link(Box::new(update.into_owned()))
             }
             Frame::Fetch(fetch) => Self::Fetch(fetch.validate(committee)?),
             Frame::FetchDone(fetch) => Self::FetchDone(fetch.validate(committee)?),
@@ -289,14 +262,7 @@ impl PeerMessage {
             Frame::ShareExceeded(is_exceeded) => Self::ShareExceeded(is_exceeded),
             Frame::DiskCapacity(size_bytes) => Self::DiskCapacity(size_bytes),
             Frame::Probe(probe) => Self::Probe(probe.validate(committee)?),
-            Frame::LagReport(lag_ms) => Self::LagReport { lag_ms },
             Frame::RangeRequest(request) => Self::RangeRequest(request),
-            Frame::ReportRequest(chain, height, signers) => {
-                signers.iter().chain([&chain]).try_for_each(|&it| committee.check_member(it))?;
-                let is_ascending = signers.is_sorted_by(|left, right| left < right);
-                ensure(is_ascending, postcard::Error::DeserializeBadEncoding)?;
-                Self::ReportRequest { chain, height, signers }
-            }
             Frame::RangeAbsent(id) => Self::RangeResponse(RangeResponse::Absent(id)),
             Frame::Range(proof) => {
                 let range = proof
@@ -323,16 +289,11 @@ impl PeerMessage {
 impl Fetch {
     /// Requests every height from `first` to `last`.
     pub fn new(kind: FetchKind, chain: NodeId, first: Height, last: Height) -> Self {
-        Self { kind, chain, first, last, excluded: HeightMask::default() }
+        Self { kind, chain, first, last }
     }
 
     pub(crate) fn list_heights(self) -> impl Iterator<Item = Height> {
-        (self.first.0..=self.last.0).map(Height).filter(move |&height| !self.is_excluded(height))
-    }
-
-    /// `height` must be in the requested range. A certificate cannot omit a header.
-    pub fn is_excluded(&self, height: Height) -> bool {
-        self.kind == FetchKind::Batches && self.excluded.contains(height.count_above(self.first))
+        (self.first.0..=self.last.0).map(Height)
     }
 
     fn validate(self, committee: &Committee) -> Result<Self, PeerFault> {

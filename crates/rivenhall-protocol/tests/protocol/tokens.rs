@@ -140,7 +140,7 @@ fn o2_transfer_to_another_firm_or_of_an_expired_producer_is_malformed() {
         (Token::FirmNamespace, 3, "the recipient of a token is not a sibling"),
         (Token::FirmNamespace, 0, "the recipient of a token is not a sibling"),
         (create_token("~5-a"), 1, "a producer has expired"),
-        (Token::LegacyProducers, 1, "only a handover moves that token"),
+        (Token::LegacyProducers, 1, "that token cannot be transferred alone"),
     ] {
         let draft = fixture.draft_first(0).edit_header(|it| it.producer_expiry_unix_ms = 6);
         let result = draft.sign_transfer(token, recipient).decode_frame(&fixture);

@@ -5,12 +5,22 @@ use rand::RngExt;
 use super::{draw_fault_duration, draw_machine};
 use crate::machine::{self, DiskFailure};
 use crate::process::request_step;
-use crate::random::{Draw, SECOND};
+use crate::random::{Draw, MILLISECOND, SECOND};
 use crate::world::{World, trace};
 
 pub(super) fn crash_process(world: &mut World) -> Option<()> {
     let index = draw_machine(world);
     machine::stop_process(world, index);
+    Some(())
+}
+
+/// O3: the process may end before, or long after, the transfer of its tokens is delivered.
+pub(super) fn drain_process(world: &mut World) -> Option<()> {
+    let index = draw_machine(world);
+    world.machines[index].process.as_mut()?.replica.start_drain();
+    request_step(world, index);
+    let delay = world.random.draw_duration(MILLISECOND..=8 * world.config.max_latency);
+    world.schedule(delay, move |world| machine::stop_process(world, index));
     Some(())
 }
 

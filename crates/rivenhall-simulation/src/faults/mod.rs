@@ -29,6 +29,7 @@ pub(crate) const FAULTS: &[(&str, InjectFault)] = &[
     ("fault: two-way partition", links::partition_both_ways),
     ("fault: one-way partition", links::partition_one_way),
     ("fault: crash", machines::crash_process),
+    ("fault: planned stop", machines::drain_process),
     ("fault: pause", machines::pause_process),
     ("fault: power loss", machines::cut_power_during_write),
     ("fault: power loss of all machines", machines::cut_all_power),

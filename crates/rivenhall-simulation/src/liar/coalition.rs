@@ -81,6 +81,14 @@ define_behaviors! {
     SelectiveRelay,
     /// Drops half of the batches and acks of other nodes that it should send.
     LossyRelay,
+    /// Takes credit, and sends nobody a batch or an ack of another node.
+    DropPushes,
+    /// Announces every next batch and ack before the others can, and serves no request.
+    FalseAnnouncements,
+    /// Keeps changing the load that it reports, echoes what it has not received, and requests every ack.
+    FalseCredit,
+    /// Sends the victims each batch of an honest sender several times.
+    RepeatBatches,
     /// Sends the victims no certificate.
     SelectiveCertificates,
     /// Sends the victims everything late, but steadily.
@@ -97,7 +105,8 @@ define_behaviors! {
     WrongAttestations,
     /// Resends old messages of any node.
     Replay,
-    /// Sends batches at future heights with invented dependencies, and requests whole chains.
+    /// Sends batches at future heights with invented dependencies, requests whole chains, and reports the
+    /// highest lag.
     Flood,
     /// Signs batches, acks and evidence in other nodes' names.
     BadSignatures,

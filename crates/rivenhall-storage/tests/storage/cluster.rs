@@ -108,7 +108,7 @@ pub(crate) struct Cluster {
     pub(crate) blocked_link: Option<(NodeId, NodeId)>,
     /// Changes each snapshot offer in transit, given its sender.
     pub(crate) falsify_offer: fn(NodeId, &mut SnapshotOffer),
-    /// G1: every release that a node forwards for another member is dropped.
+    /// G1: every release that a node forwards for another member is dropped, also in that member's ack.
     pub(crate) is_dropping_forwarded_releases: bool,
     /// C1: no node becomes current, so none takes over a chain (O5).
     pub(crate) is_dropping_probes: bool,
@@ -368,10 +368,12 @@ impl Cluster {
                 {
                     (self.falsify_offer)(sender, offer);
                 }
-                if self.is_dropping_forwarded_releases
-                    && let PeerMessage::Snapshot(message) = &message
-                    && matches!(**message, SnapshotMessage::Release(_))
-                {
+                let is_forwarded_release = match &message {
+                    PeerMessage::Snapshot(it) => matches!(**it, SnapshotMessage::Release(_)),
+                    PeerMessage::Ack(ack) => Some(ack.signer()) == self.isolated,
+                    _ => false,
+                };
+                if self.is_dropping_forwarded_releases && is_forwarded_release {
                     continue;
                 }
                 if self.is_dropping_probes && matches!(message, PeerMessage::Probe(_)) {
