@@ -156,15 +156,20 @@ impl Default for StorageConfig {
 impl StorageConfig {
     pub(crate) fn to_options(&self, committee: &Committee) -> Result<StoreOptions> {
         let (limits, node_count) = (committee.limits(), committee.size());
-        let (min_bytes, reason) = std::cmp::max(
-            (
-                committee.get_min_disk_budget_bytes(),
-                "two quorums of acks, or twice limits.max_batch_bytes",
-            ),
-            (limits.get_min_range_budget_bytes(node_count), "eight ranges of limits.range_bytes"),
-        );
+        let (min_bytes, reason) = (
+            committee.get_min_disk_budget_bytes(),
+            "two quorums of acks, or twice limits.max_batch_bytes for each node",
+        )
+            .max((
+                limits.get_min_range_budget_bytes(node_count),
+                "eight ranges of limits.range_bytes for each node",
+            ))
+            .max((
+                committee.get_min_quota_budget_bytes(),
+                "eight times the names of limits.name_quotas",
+            ));
         if let Some(budget) = self.disk_budget.filter(|budget| budget.as_u64() < min_bytes) {
-            let rule = format!("expected at least {}: {reason} for each node", ByteSize(min_bytes));
+            let rule = format!("expected at least {}: {reason}", ByteSize(min_bytes));
             return Err(InvalidInput::new("storage.disk_budget", budget, rule).into());
         }
         Ok(StoreOptions {

@@ -147,6 +147,8 @@ impl Config {
         if self.faulty_nodes.is_empty() || self.nodes_per_firm == 1 {
             // A chain's share exceeds the number of named producers, which never expire.
             self.limits.max_producers = 9 * self.node_count;
+            // The clients have at most this many names.
+            self.limits.name_quotas = [("firm-0".into(), 6)].into();
         }
     }
 

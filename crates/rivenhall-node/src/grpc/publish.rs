@@ -429,7 +429,9 @@ fn encode_refusal(refusal: Refusal) -> proto::Refusal {
         }
         RefusalReason::CutMissing(_) => (Code::Recovering, Some(NO_QUORUM_RETRY_DELAY_MS)),
         RefusalReason::Equivocated => (Code::Equivocated, Some(NO_QUORUM_RETRY_DELAY_MS)),
-        RefusalReason::LimitReached(_) => (Code::LimitReached, Some(LIMIT_RETRY_DELAY_MS)),
+        RefusalReason::LimitReached(usage) => {
+            (Code::LimitReached, (!usage.is_permanent).then_some(LIMIT_RETRY_DELAY_MS))
+        }
         RefusalReason::PayloadTooLarge { .. } => (Code::InvalidInput, None),
         RefusalReason::SequenceGap => (Code::SequenceGap, None),
         RefusalReason::SequenceConflict { .. } => (Code::SequenceConflict, None),

@@ -41,6 +41,8 @@ impl Change {
         let quorum = committee.quorum();
         if let Some(limits) = &self.limits {
             limits.validate().map_err(CommitteeError::from)?;
+            let is_firm = |firm: &str| !committee.get_firm_nodes(firm).is_empty();
+            limits.validate_quotas(is_firm).map_err(CommitteeError::from)?;
             ensure(limits != committee.limits(), GovernanceError::EmptyChange)?;
             ensure(self.added_governance_keys.is_empty(), GovernanceError::MixedChange)?;
             let voter_count = count_voters(&keys);

@@ -106,7 +106,9 @@ impl Committee {
             );
             firms.entry(member.firm.clone()).or_default().push(node);
         }
-        let digest = Domain::COMMITTEE.hash(&codec::encode(&(&members, &limits)));
+        limits.validate_quotas(|firm| firms.contains_key(firm))?;
+        let digest =
+            Domain::COMMITTEE.hash(&[codec::encode(&members), limits.encode_for_digest()].concat());
         let firms_by_node = members.iter().map(|member| firms[&member.firm].clone()).collect();
         Ok(Self {
             members,
@@ -335,6 +337,11 @@ impl Committee {
     /// The nodes of `firm`; none if there is no such firm.
     pub fn get_firm_nodes(&self, firm: &str) -> &[NodeId] {
         self.firms.get(firm).map_or(&[], Vec::as_slice)
+    }
+
+    /// D4: the entry of `limits.name_quotas` for the firm of `node`.
+    pub(crate) fn get_name_quota(&self, node: NodeId) -> Option<u64> {
+        self.limits.name_quotas.get(self.firm_name(node)).copied()
     }
 
     /// The nodes of the firm of `node`, which is one of them.

@@ -1,10 +1,15 @@
 //! The limits that all members enforce.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::Digest;
 use crate::types::error::InvalidInput;
 use crate::types::message::MAX_METADATA_BYTES;
+use crate::wire::codec;
+
+const MAX_NAME_QUOTA: u64 = 1 << 24;
 
 /// Limits that decide whether a batch is well formed, so the committee digest covers them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +28,9 @@ pub struct Limits {
     pub window_bytes: usize,
     /// G2: a range ends once its bodies reach this size, or after `window_batches` batches.
     pub range_bytes: usize,
+    /// D4: by firm, how many named producers its nodes may create together. They then do not count
+    /// for `max_producers`. It is the last field, for [`Self::encode_for_digest`].
+    pub name_quotas: BTreeMap<String, u64>,
 }
 
 impl Default for Limits {
@@ -40,6 +48,7 @@ impl Default for Limits {
             window_bytes: 32 << 20,
             // At 64 nodes, a shard is then six times as large as the certificate beside it.
             range_bytes: 2 << 20,
+            name_quotas: BTreeMap::new(),
         }
     }
 }
@@ -58,6 +67,36 @@ impl Limits {
             window_batches: self.window_batches.max(other.window_batches),
             window_bytes: self.window_bytes.max(other.window_bytes),
             range_bytes: self.range_bytes.max(other.range_bytes),
+            // No bound on an encoding depends on them.
+            name_quotas: other.name_quotas.clone(),
+        }
+    }
+
+    /// Without quotas, this is the encoding that the digests of released committees cover.
+    pub(super) fn encode_for_digest(&self) -> Vec<u8> {
+        let mut bytes = codec::encode(self);
+        if self.name_quotas.is_empty() {
+            bytes.truncate(bytes.len() - codec::encode(&self.name_quotas).len());
+        }
+        bytes
+    }
+
+    /// Validates `name_quotas` for a committee whose firms satisfy `is_firm`.
+    pub(super) fn validate_quotas(
+        &self,
+        is_firm: impl Fn(&str) -> bool,
+    ) -> Result<(), InvalidInput> {
+        match self
+            .name_quotas
+            .iter()
+            .find(|&(firm, &quota)| !is_firm(firm) || quota > MAX_NAME_QUOTA)
+        {
+            None => Ok(()),
+            Some((firm, quota)) => Err(InvalidInput::new(
+                "name_quotas",
+                format!("{firm} = {quota}"),
+                format!("expected a firm of the committee, and at most {MAX_NAME_QUOTA}"),
+            )),
         }
     }
 

@@ -150,8 +150,10 @@ impl<'a> StatusView<'a> {
     fn list_warnings(self) -> Vec<Warning> {
         let Replica { state, snapshots, retention, pacer, recovery, .. } = self.0;
         let chains = state.committee().node_ids();
-        let limits =
-            chains.filter_map(|chain| state.find_limit_usage(chain, LimitUsage::WARNING_PERCENT));
+        let quota = state.find_quota_usage(state.node(), LimitUsage::QUOTA_WARNING_PERCENT);
+        let limits = chains
+            .filter_map(|chain| state.find_limit_usage(chain, LimitUsage::WARNING_PERCENT))
+            .chain(quota);
         let shards = retention.report.is_missing_shards.then_some(Warning::MissingShards);
         (snapshots.list_warnings().chain(shards))
             .chain(state.unreported_chains().iter().copied().map(Warning::UnreportedChain))

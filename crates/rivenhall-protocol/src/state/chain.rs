@@ -292,6 +292,11 @@ impl Chain {
         self.producers.producer_count() + self.acked_numbers.len()
     }
 
+    /// The producers of the acked, undelivered batches.
+    pub(super) fn iter_acked_producers(&self) -> impl ExactSizeIterator<Item = ProducerKey> {
+        self.acked_numbers.keys().copied()
+    }
+
     /// The stored child of the acked tip, unless B4 has stopped acks on this chain.
     pub(super) fn get_next_unacked(&self) -> Option<&PendingBatch> {
         let batch = self.get_pending(self.acked.height.next())?;

@@ -25,7 +25,7 @@ pub(crate) struct Assignment {
 }
 
 impl Assignment {
-    pub(crate) fn new_initial(owner: NodeId) -> Self {
+    fn new_initial(owner: NodeId) -> Self {
         Self { owner, source: None }
     }
 
@@ -43,13 +43,15 @@ enum Link {
     Parent(SetId),
 }
 
-/// Its encoding and its equality depend only on each token's assignment.
+/// Its encoding and its equality depend only on each token's assignment, and on `name_count`.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct OwnerTable {
     set_ids: PagedMap<Token, SetId>,
     /// Indexed by set.
     links: Vec<Link>,
     roots: BTreeMap<Assignment, SetId>,
+    /// D4: the named producers that the firm has created since its cuts (U2).
+    name_count: u64,
 }
 
 impl OwnerTable {
@@ -72,7 +74,17 @@ impl OwnerTable {
         self.roots.keys().all(|assignment| firm.contains(&assignment.owner))
     }
 
-    pub(crate) fn assign_token(&mut self, token: Token, assignment: Assignment) {
+    pub(crate) fn name_count(&self) -> u64 {
+        self.name_count
+    }
+
+    /// O1
+    pub(crate) fn create_producer(&mut self, producer: ProducerKey, owner: NodeId) {
+        self.name_count += u64::from(producer.is_named());
+        self.assign_token(Token::Producer(producer), Assignment::new_initial(owner));
+    }
+
+    fn assign_token(&mut self, token: Token, assignment: Assignment) {
         let id = *self.roots.entry(assignment).or_insert_with(|| {
             self.links.push(Link::Root { assignment, rank: 0 });
             self.links.len() as SetId - 1
@@ -116,7 +128,9 @@ impl OwnerTable {
     /// Adds the effects of the batches that `other` reflects. This table reflects `position`.
     ///
     /// A token's assignments are causally ordered, so one that `position` lacks is the later one.
+    /// So are the creations of names, which all need the firm's namespace.
     pub(crate) fn merge(&mut self, position: &Position, other: &Self) {
+        self.name_count = self.name_count.max(other.name_count);
         for (token, assignment) in other.iter() {
             if !assignment.is_within(position) || self.set_ids.get(token).is_none() {
                 self.assign_token(token, assignment);
@@ -154,7 +168,7 @@ impl OwnerTable {
 
     fn drop_unused_sets(&mut self) {
         if self.links.len() > 2 * self.set_ids.len() + MAX_SPARE_SET_COUNT {
-            *self = self.iter().collect();
+            *self = Self { name_count: self.name_count, ..self.iter().collect() };
         }
     }
 }
@@ -169,23 +183,33 @@ impl FromIterator<(Token, Assignment)> for OwnerTable {
 
 impl PartialEq for OwnerTable {
     fn eq(&self, other: &Self) -> bool {
-        self.iter().eq(other.iter())
+        self.name_count == other.name_count && self.iter().eq(other.iter())
     }
 }
 
 impl Eq for OwnerTable {}
 
+/// Encodes the assignments of a table without collecting them.
+struct Entries<'a>(&'a OwnerTable);
+
+impl Serialize for Entries<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut entries = serializer.serialize_seq(Some(self.0.set_ids.len()))?;
+        self.0.iter().try_for_each(|entry| entries.serialize_element(&entry))?;
+        entries.end()
+    }
+}
+
 impl Serialize for OwnerTable {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut entries = serializer.serialize_seq(Some(self.set_ids.len()))?;
-        self.iter().try_for_each(|entry| entries.serialize_element(&entry))?;
-        entries.end()
+        (Entries(self), self.name_count).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for OwnerTable {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Ok(Vec::<(Token, Assignment)>::deserialize(deserializer)?.into_iter().collect())
+        let (entries, name_count) = <(Vec<(Token, Assignment)>, u64)>::deserialize(deserializer)?;
+        Ok(Self { name_count, ..entries.into_iter().collect() })
     }
 }
 

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::owner_table::{Assignment, OwnerTable};
+use super::owner_table::OwnerTable;
 use crate::membership::committee::Committee;
 use crate::types::chain_vector::Position;
 use crate::types::header::Header;
@@ -58,9 +58,7 @@ impl Owners {
         producers: impl IntoIterator<Item = ProducerKey>,
     ) {
         if let Some(table) = self.get_table_mut(firm) {
-            for producer in producers {
-                table.assign_token(Token::Producer(producer), Assignment::new_initial(chain));
-            }
+            producers.into_iter().for_each(|producer| table.create_producer(producer, chain));
         }
     }
 

@@ -63,10 +63,14 @@ pub struct LimitUsage {
     pub limit: u64,
     /// The node of the same firm whose next batch would lower `count`.
     pub holder: Option<NodeId>,
+    /// Whether no expiry can bring `count` below `limit`.
+    pub is_permanent: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LimitKind {
+    /// The quota of the chain's firm.
+    Names,
     Producers,
     /// A part of the smallest disk budget in a quorum that includes the sender.
     StoredProducers,
@@ -75,19 +79,26 @@ pub enum LimitKind {
 impl LimitUsage {
     /// D4: the use of a limit from which `status` warns.
     pub(crate) const WARNING_PERCENT: u64 = 25;
+    /// A quota is sized for its firm, and names do not come in bursts.
+    pub(crate) const QUOTA_WARNING_PERCENT: u64 = 75;
 }
 
 impl fmt::Display for LimitUsage {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { chain, kind, count, limit, holder } = self;
+        let Self { chain, kind, count, limit, holder, is_permanent } = self;
         let unit = match kind {
             LimitKind::StoredProducers => {
                 "producers (part of the smallest storage.disk_budget in a quorum)"
             }
+            LimitKind::Names => "names, with its firm's other nodes (limits.name_quotas)",
             LimitKind::Producers => "producers (limits.max_producers)",
         };
         write!(formatter, "node {chain} uses {count} of its {limit} {unit}; ")?;
         match holder {
+            _ if *is_permanent => write!(
+                formatter,
+                "named producers never expire: give the firm a higher entry in limits.name_quotas"
+            ),
             Some(node) => write!(
                 formatter,
                 "node {node} of its firm is behind: start it, if necessary with an empty disk"

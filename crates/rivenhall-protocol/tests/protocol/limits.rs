@@ -213,8 +213,15 @@ fn d4_sender_at_the_producer_limit_refuses_only_new_producers() {
         count: 1,
         limit: 1,
         holder: None,
+        is_permanent: false,
     };
-    assert_eq!(refusal, Some(RefusalReason::LimitReached(usage)));
+    assert_eq!(refusal, Some(RefusalReason::LimitReached(usage.clone())));
+    cluster.run_for(SECOND);
+    let refusal = submit_first(&mut cluster.nodes[0], &create_unnamed(1, 0));
+    assert_eq!(
+        refusal,
+        Some(RefusalReason::LimitReached(LimitUsage { is_permanent: true, ..usage }))
+    );
     cluster.nodes[0].submit_numbers(1, 2..=2, "a");
     cluster.run_for(SECOND);
     assert_eq!(cluster.list_sequences(0), [2; 4]);
@@ -404,4 +411,69 @@ fn d4_capacity_notice_ends_only_after_a_reconnection_without_one() {
     assert_only_new_producer_is_refused(&mut cluster);
     (0..25).for_each(|_| report_capacities(&mut cluster, capacities));
     assert_eq!(submit_first(&mut cluster.nodes[0], &create_unnamed(9001, 0)), None);
+}
+
+fn create_quota_fixture(nodes_per_firm: u16, quota: u64) -> Fixture {
+    let name_quotas = [("firm-0".into(), quota)].into();
+    let limits = Limits { max_producers: 4, name_quotas, ..Limits::default() };
+    Fixture::with_limits(4, nodes_per_firm, limits)
+}
+
+#[test]
+fn d4_nodes_of_a_firm_share_its_quota_of_names() {
+    for nodes_per_firm in [1, 2] {
+        let mut cluster = Cluster::new(&create_quota_fixture(nodes_per_firm, 5));
+        let mut publish = |node: u16, session, name: &ProducerName| {
+            let (message, node) = (create_message(name.as_str(), 1, "a"), usize::from(node));
+            cluster.nodes[node].submit_messages(session, &[message], Cursor::default());
+            cluster.run_for(SECOND);
+            find_refusal(&mut cluster.nodes[node], session)
+        };
+        for index in 0..7 {
+            let (node, name) = (index % nodes_per_firm, format!("name-{index}").parse().unwrap());
+            let usage = LimitUsage {
+                chain: NodeId(node),
+                kind: LimitKind::Names,
+                count: 5,
+                limit: 5,
+                holder: None,
+                is_permanent: true,
+            };
+            let expected = (index >= 5).then_some(RefusalReason::LimitReached(usage));
+            assert_eq!(publish(node, index.into(), &name), expected, "{name}");
+        }
+        // The names take nothing of the chain's share, which is one producer.
+        assert_eq!(publish(0, 7, &create_unnamed(1, 0)), None);
+    }
+}
+
+#[test]
+fn d4_name_beyond_the_quota_is_not_acked() {
+    let fixture = create_quota_fixture(2, 2);
+    let mut node = Node::new(&fixture, 3);
+    let first = fixture.draft_first(0).add_message(create_message("p", 1, "a")).sign();
+    let transfer = fixture.draft_child(&first).sign_transfer(Token::FirmNamespace, 1);
+    node.receive_certified_batches(&[first, transfer]);
+    let draft = fixture.draft_first(1).set_dependency(0, 2);
+    let second = draft.add_message(create_message("q", 1, "a")).sign();
+    let known = fixture.draft_child(&second).add_message(create_message("q", 2, "a")).sign();
+    let third = fixture.draft_child(&known).add_message(create_message("r", 1, "a")).sign();
+    for mut node in node.list_restart_variants() {
+        node.receive_batches([&second, &known, &third]);
+        assert_eq!(node.get_acked_tip(1), known.header.tip());
+        node.receive_certificate(&[second.clone(), known.clone()]);
+        for node in node.list_restart_variants() {
+            assert_eq!(node.get_member(1).acked_height, Height(2));
+        }
+    }
+}
+
+#[test]
+fn d4_quota_is_in_the_digest_and_the_minimum_budget_and_needs_a_firm() {
+    let [small, large] = [1, 1_000_000].map(|quota| create_quota_fixture(2, quota).committee);
+    assert_ne!(small.digest(), large.digest());
+    assert_eq!(large.get_min_valid_budget_bytes(), 4_608_000_000);
+    let limits = Limits { name_quotas: [("other".into(), 1)].into(), ..Limits::default() };
+    let error = Change { limits: Some(limits), ..Change::default() }.validate(&small).unwrap_err();
+    assert!(error.to_string().contains("other = 1"), "{error}");
 }

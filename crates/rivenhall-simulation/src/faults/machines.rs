@@ -17,8 +17,10 @@ pub(super) fn crash_process(world: &mut World) -> Option<()> {
 /// O3: the process may end before, or long after, the transfer of its tokens is delivered.
 pub(super) fn drain_process(world: &mut World) -> Option<()> {
     let index = draw_machine(world);
-    world.machines[index].process.as_mut()?.replica.start_drain();
-    request_step(world, index);
+    let process = world.machines[index].process.as_mut()?;
+    process.replica.start_drain();
+    let id = process.id;
+    request_step(world, id);
     let delay = world.random.draw_duration(MILLISECOND..=8 * world.config.max_latency);
     world.schedule(delay, move |world| machine::stop_process(world, index));
     Some(())

@@ -230,6 +230,10 @@ async fn bad_input_is_refused_and_changes_nothing() {
     let result = cluster.run_committee("node-0", "diff large.toml").await;
     result.expect_failure(FAILED, &["storage.disk_budget of at least"]);
 
+    cluster.propose_limits("names", "limits.name_quotas.firm-1 = 1000000").await.expect_success();
+    let result = cluster.run_committee("node-0", "diff names.toml").await;
+    result.expect_failure(FAILED, &["storage.disk_budget of at least"]);
+
     cluster.propose_limits("good", "limits.window_batches = 64").await.expect_success();
     cluster.write_file(
         "early.toml",

@@ -170,7 +170,7 @@ impl<'a> Draft<'a> {
         if let Some(reason) = &self.outage {
             return Decision::Refuse(reason.clone());
         }
-        if let Some(usage) = self.state.find_reached_limit(producer) {
+        if let Some(usage) = self.state.find_reached_limit(producer, *first_number) {
             return Decision::Refuse(RefusalReason::LimitReached(usage));
         }
         let is_missing =

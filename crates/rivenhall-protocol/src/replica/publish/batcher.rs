@@ -21,8 +21,8 @@ use crate::types::counters::Counter;
 use crate::types::ids::{Height, NodeId};
 use crate::types::names::ProducerName;
 use crate::types::output::{ClientId, Output, Receipt, RefusalReason, SessionEvent, SessionId};
-use crate::types::token::{Token, TokenChanges};
 use crate::types::submission::Submission;
+use crate::types::token::{Token, TokenChanges};
 use crate::wire::link::MIN_STRIPED_BYTES;
 
 /// O9: how long a new expiry time waits for a message, before an empty batch carries it.

@@ -74,7 +74,19 @@ impl Committee {
 
     /// The lowest `storage.disk_budget` with which a node starts.
     pub fn get_min_valid_budget_bytes(&self) -> u64 {
-        self.get_min_disk_budget_bytes().max(self.limits().get_min_range_budget_bytes(self.size()))
+        let range_bytes = self.limits().get_min_range_budget_bytes(self.size());
+        self.get_min_disk_budget_bytes().max(range_bytes).max(self.get_min_quota_budget_bytes())
+    }
+
+    /// D4: the budget of which the names of `limits.name_quotas` fill an eighth. With siblings, a
+    /// name has an owner, and a number in each chain that it has used.
+    pub fn get_min_quota_budget_bytes(&self) -> u64 {
+        let count_entries = |(firm, quota): (&String, &u64)| match self.get_firm_nodes(firm).len() {
+            1 => *quota,
+            node_count => quota * (node_count as u64 + 1),
+        };
+        let entry_count: u64 = self.limits().name_quotas.iter().map(count_entries).sum();
+        entry_count * PRODUCER_BYTES * (UNITS_PER_CAPACITY / PRODUCER_QUOTA)
     }
 }
 

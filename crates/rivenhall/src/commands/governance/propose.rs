@@ -38,7 +38,7 @@ pub(crate) struct Arguments {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct LimitsFile {
-    limits: BTreeMap<String, u64>,
+    limits: BTreeMap<String, serde_json::Value>,
 }
 
 pub(super) async fn propose_change(arguments: Arguments) -> Result<()> {
@@ -85,7 +85,7 @@ async fn write_proposal(
 fn load_limits(path: &Path, current: &Limits) -> Result<Limits> {
     let LimitsFile { limits: changes } = load_toml(path)?;
     let mut limits = serde_json::json!(current);
-    changes.into_iter().for_each(|(key, value)| limits[key] = value.into());
+    changes.into_iter().for_each(|(key, value)| limits[key] = value);
     Ok(serde_json::from_value(limits).map_err(|error| FileError::new_invalid(path, error))?)
 }
 
