@@ -223,9 +223,9 @@ impl Batcher {
     pub(crate) fn get_timeout(&self) -> Option<Duration> {
         let runnable_at = (!self.run_queue.is_empty()).then_some(Duration::ZERO);
         let control_at = match self.drain {
-            None => self.transfers.get_timeout(),
-            Some(Drain::Due { .. }) => Some(Duration::ZERO),
+            Some(Drain::Due { .. }) if self.is_queue_drained() => Some(Duration::ZERO),
             Some(Drain::Sent(_)) => None,
+            _ => self.transfers.get_timeout(),
         };
         let control_at = control_at.filter(|_| self.may_transfer);
         let due_times =
@@ -328,14 +328,21 @@ impl Batcher {
         state: &DurableState,
     ) -> Option<TokenChanges> {
         match self.drain {
-            None => self.transfers.take_changes(now, state),
-            Some(Drain::Due { recipient }) if self.run_queue.is_empty() => {
+            Some(Drain::Due { recipient }) if self.is_queue_drained() => {
                 self.drain = Some(Drain::Sent(height));
                 let transfers = [(Token::All, recipient)].into();
                 Some(TokenChanges { transfers, ..TokenChanges::default() })
             }
-            Some(_) => None,
+            Some(Drain::Sent(_)) => None,
+            _ => self.transfers.take_changes(now, state),
         }
+    }
+
+    /// Whether the only queued messages are those that wait for a token.
+    fn is_queue_drained(&self) -> bool {
+        (self.sessions.iter()).all(|(id, (_, session))| {
+            session.queued_bytes() == 0 || self.token_waiters.contains(id)
+        })
     }
 
     fn send_messages(
