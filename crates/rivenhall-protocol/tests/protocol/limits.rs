@@ -215,7 +215,7 @@ fn d4_sender_at_the_producer_limit_refuses_only_new_producers() {
         holder: None,
         is_permanent: false,
     };
-    assert_eq!(refusal, Some(RefusalReason::LimitReached(usage.clone())));
+    assert_eq!(refusal, Some(RefusalReason::LimitReached(usage)));
     cluster.run_for(SECOND);
     let refusal = submit_first(&mut cluster.nodes[0], &create_unnamed(1, 0));
     assert_eq!(
