@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::admission::Draft;
 use super::session::{OVERLOAD_TIMEOUT, Pause, Session};
-use super::transfers::Transfers;
+use super::transfers::{Drain, Transfers};
 use super::wait_list::WaitList;
 use crate::crypto::SigningKey;
 use crate::replica::broadcast::pacer::Pacer;
@@ -22,6 +22,7 @@ use crate::types::ids::{Height, NodeId};
 use crate::types::names::ProducerName;
 use crate::types::output::{ClientId, Output, Receipt, RefusalReason, SessionEvent, SessionId};
 use crate::types::submission::Submission;
+use crate::types::token::{Token, TokenChanges};
 use crate::wire::link::MIN_STRIPED_BYTES;
 
 /// O9: how long a new expiry time waits for a message, before an empty batch carries it.
@@ -69,6 +70,7 @@ pub(crate) struct Batcher {
     virtual_time: u64,
     wait_list: WaitList,
     transfers: Transfers,
+    drain: Option<Drain>,
     /// O3: the sessions in `wait_list` that lack a token.
     token_waiters: BTreeSet<SessionId>,
     /// O8: the sessions in `wait_list` that wait for `verified_at` to rise.
@@ -136,6 +138,20 @@ impl Batcher {
             self.token_waiters.remove(&id);
             self.probe_waiters.remove(&id);
         }
+    }
+
+    /// O3: transfers every token to `recipient` after the queued messages, and then refuses new ones.
+    pub(crate) fn start_drain(&mut self, recipient: NodeId) {
+        self.drain.get_or_insert(Drain::Due { recipient });
+    }
+
+    /// Whether the transfer of [`Self::start_drain`] is undelivered, and can still be delivered.
+    pub(crate) fn is_draining(&self, state: &DurableState) -> bool {
+        self.may_transfer
+            && self.drain.is_some_and(|drain| match drain {
+                Drain::Due { .. } => true,
+                Drain::Sent(height) => state.own_chain().delivered_height() < height,
+            })
     }
 
     /// O8: this follows [`Self::advance`] in a step, so the sessions that it wakes run in the next.
@@ -206,7 +222,12 @@ impl Batcher {
 
     pub(crate) fn get_timeout(&self) -> Option<Duration> {
         let runnable_at = (!self.run_queue.is_empty()).then_some(Duration::ZERO);
-        let control_at = self.transfers.get_timeout().filter(|_| self.may_transfer);
+        let control_at = match self.drain {
+            Some(Drain::Due { .. }) if self.is_queue_drained() => Some(Duration::ZERO),
+            Some(Drain::Sent(_)) => None,
+            _ => self.transfers.get_timeout(),
+        };
+        let control_at = control_at.filter(|_| self.may_transfer);
         let due_times =
             [runnable_at, self.empty_batch_at, self.wait_list.get_first_deadline(), control_at];
         Some(due_times.into_iter().flatten().min()?.max(self.next_draft_at))
@@ -271,6 +292,8 @@ impl Batcher {
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) {
+        let is_drained = matches!(self.drain, Some(Drain::Sent(_)));
+        let outage = outage.or(is_drained.then_some(RefusalReason::NumberUnconfirmed));
         // An outage refuses the waiting sessions too, so that their clients can fail over.
         let wake_time = if outage.is_some() && !self.had_outage { Duration::MAX } else { now };
         self.had_outage = outage.is_some();
@@ -290,11 +313,36 @@ impl Batcher {
         if self.may_transfer
             && let draft = Draft::new(state, None, true)
             && !draft.is_full()
-            && let Some(changes) = self.transfers.take_changes(now, state)
+            && let Some(changes) = self.take_changes(now, draft.height(), state)
         {
             outbox.counters.check(changes.transfers.is_empty(), Counter::TokensTransferred);
             send_batch(Arc::new(draft.seal_control(&changes, key)), state, outbox);
         }
+    }
+
+    /// The body of a control batch at `height`, if one is due.
+    fn take_changes(
+        &mut self,
+        now: Duration,
+        height: Height,
+        state: &DurableState,
+    ) -> Option<TokenChanges> {
+        match self.drain {
+            Some(Drain::Due { recipient }) if self.is_queue_drained() => {
+                self.drain = Some(Drain::Sent(height));
+                let transfers = [(Token::All, recipient)].into();
+                Some(TokenChanges { transfers, ..TokenChanges::default() })
+            }
+            Some(Drain::Sent(_)) => None,
+            _ => self.transfers.take_changes(now, state),
+        }
+    }
+
+    /// Whether the only queued messages are those that wait for a token.
+    fn is_queue_drained(&self) -> bool {
+        (self.sessions.iter()).all(|(id, (_, session))| {
+            session.queued_bytes() == 0 || self.token_waiters.contains(id)
+        })
     }
 
     fn send_messages(
