@@ -7,9 +7,9 @@ use rivenhall_protocol::TrafficKind;
 use rivenhall_simulation::{ScaleReport, ScaleRun};
 
 /// By seed. The first has no relays, and the last has regions that are no full mesh.
-const NODE_COUNTS: [u16; 6] = [7, 16, 24, 40, 64, 96];
-/// The two largest sizes take minutes. `DRAIN_SEEDS=4..60` selects other seeds.
-const DEFAULT_SEEDS: &str = "0..4";
+const NODE_COUNTS: [u16; 6] = [7, 16, 32, 40, 64, 96];
+/// The larger sizes take minutes. `DRAIN_SEEDS=3..60` selects other seeds.
+const DEFAULT_SEEDS: &str = "0..3";
 const FAULT_SECONDS: u64 = 3;
 
 fn simulate(arguments: &str) -> ScaleReport {
@@ -36,7 +36,8 @@ fn second_path_sends_each_batch_to_each_other_region_twice() {
     let report = simulate("--nodes 16 --rate 2000 --seconds 2 --second-path");
     let kinds = [TrafficKind::Batch, TrafficKind::DuplicateBatch];
     let ratio: f64 = kinds.map(|kind| report.samples[1].remote_ratios[kind as usize]).iter().sum();
-    assert!((12.0..15.0).contains(&ratio), "{report}");
+    // Twice the bounds of one path.
+    assert!((13.0..16.0).contains(&ratio), "{report}");
 }
 
 #[test]
@@ -84,7 +85,7 @@ fn assert_backlog_drains(fault: Fault, seed: u64) {
             format!("{slow_nodes} --slow-cores {:.3}", baseline.core_counts[0] / 4.0)
         }
         Fault::Pause => format!("{slow_nodes} --slow-cores 0"),
-        // The CPU time for payloads alone is at least 6 µs per kilobyte.
+        // Receiving and storing a payload alone takes 12 µs.
         Fault::Overload => {
             let capacity = min_cores / (1.0 - spread) / (12e-6 * f64::from(rate));
             format!("--burst-factor {:.1}", capacity * random.random_range(1.0..1.3))
