@@ -45,3 +45,9 @@ had a violation. Cells are the p99 in ms at half, 90% and the last of the subscr
 
 **The null broadcast flattered the system.** Its first 0.7 s, in TCP's slow start, were over 1% of a run, which gave a limit of 439; 588; 628.
 It now warms up for 2 s. The limit above omits those 2 s of the same records.
+
+## Set 4: the new dissemination
+
+1. Do pushes and pulls isolate a starved machine, and does it keep up, now that its subscriber also reads from memory (B11)?
+2. What do a Unix socket for the clients and one worker thread gain on machines whose wake-ups are slow?
+3. Do the simulator's results hold for a jump from idle, a burst, 21 liars and packet loss?
