@@ -51,3 +51,31 @@ It now warms up for 2 s. The limit above omits those 2 s of the same records.
 1. Do pushes and pulls isolate a starved machine, and does it keep up, now that its subscriber also reads from memory (B11)?
 2. What do a Unix socket for the clients and one worker thread gain on machines whose wake-ups are slow?
 3. Do the simulator's results hold for a jump from idle, a burst, 21 liars and packet loss?
+
+Commit 84063bd, one run each, for 86 core-hours. This set was harsher: a quarter of the machines lost over one core, among them that of
+node 0, which sends 21% of the load. My time limit stopped four runs before their slowest subscribers had drained (*), so their last figure
+is a lower bound, and their checks are incomplete. A stopped subscriber was their only violation. One of two null runs did not connect in time.
+
+| 50,000/s | First 70 s | Steady | Receipt p50 | Node cores | Across regions |
+|---|---|---|---|---|---|
+| Limit, one null run | | 312; 571; 6,165 | | | |
+| 5fc7d67 * | 2,183; 4,467; 25,840 | 1,279; 3,989; 35,480 | 547 | 0.89 | 11.1 |
+| 84063bd | 15,370; 15,700; 20,700 | 2,562; 2,666; 18,090 | 510 | 0.93 | 14.3 |
+| The same, without the messages of node 0 | 2,928; 3,136; 13,570 | 725; 848; 18,050 | | | |
+| Clients on a Unix socket * | 9,873; 9,957; 19,370 | 1,824; 2,054; 20,880 | | 0.88 | 13.1 |
+| Also one worker thread * | 25,300; 26,390; 48,720 | 4,397; 5,342; 34,150 | 818 | 0.96 | 24.4 |
+| Unix socket and `direct_io` * | 2,060; 4,315; 40,030 | 4,899; 7,892; 51,260 | 519 | 0.97 | 14.1 |
+
+The first second after a jump from 100/s had 1,084; 1,311; 3,595. After 10 s at 100,000/s, every subscriber's p99 was still 21 s, 5 to 20 s later.
+The runs with liars and loss were dropped, because the run without faults had already failed.
+
+- **A starved hot sender delays everyone.** Node 0 accepted less than its load for 40 s while its sibling had spare cores. Its window
+  of 21 usable MiB holds one second of its load until it has itself delivered those batches, and it lagged by 0.1 to 2 s.
+- **Jitter started subscriptions, which the simulator had not shown.** With one worker, the mean node received 26 MB/s of duplicates, and a third
+  of the nodes counted as congested. The median node's workers took 0.63 cores, against 0.50 with the relays on set 3.
+- **One worker and `direct_io` are worse.** With `direct_io`, a lagging subscriber reads from the disk, and fell 27 s behind its own node. Steal did
+  not fall, so my guess that it comes from the page cache's first touches of memory was wrong. The Unix socket saves 0.04 cores in the node and 0.03 in the clients.
+- **Two machines without steal fell 22 and 40 s behind.** I blamed the dissemination, but their commits took up to 13 s: one disk gave about 25 MB/s.
+- I also misread `cross_region_bytes` as sent bytes, and concluded that a starved node was not relieved. It counts received ones.
+- The machine of the slowest subscriber was saturated in every run: 1.7 busy cores, 1.9 to 2.1 stolen and 0.3 idle. Its node took 1.0, its
+  clients 0.2 to 0.3 and the kernel 0.3 to 0.4.
