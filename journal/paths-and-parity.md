@@ -16,7 +16,7 @@ budget for duplicates.
   15 µs at each end, which is an estimate. A link update with a sequence number or an echo now takes a datagram too, or a lost segment would end the credit of a working link.
 - **The 90th percentile node,** at which the goals are stated.
 
-On the second path, the next exit forwards what it gets to its own partners, which announce it. The versions are from before the merge with tokens.
+On the second path, the next exit forwards what it gets to its own partners, which announce it. These runs precede the corrections of subscriptions and stripes after the [fourth set of machines](reference-runs.md).
 
 ## Under loss
 
@@ -48,8 +48,8 @@ The same cells. Parity is on where there is loss.
 | 21 liars ack, and forward and serve nothing | 750 | 1,022; 390; 12.7 | 937; 394; 13.0 |
 | The same, on all links of one node | 750 | 1,717; 431; 12.6 | Not run |
 | That node itself |  | 2,523; 1,941; 12.6 | Not run |
-| 13 such liars, 0.05% loss, a region paused for 5 s: the last of the other nodes | 1,500 | Not run | 1,490; 409; 26.9 |
-| The last node of that region, until 10 s after its return | Current | Not run | 12,701; 2,214; 26.9 |
+| 13 such liars, 0.05% loss, a region paused for 5 s: the last of the other nodes | 1,500 | 893; 414; 27.2 | 1,490; 409; 26.9 |
+| The last node of that region, until 10 s after its return | Current | 10,664; 1,622; 27.2 | 12,701; 2,214; 26.9 |
 | A jump from idle | 1,000 | 386; 386; 7.6 | 384; 383; 13.9 |
 | The same on new connections |  | 562; 383; 7.6 | 682; 380; 14.0 |
 | 100,000/s for 10 s, on 2.6 to 3.8 cores | Drains in 5 s | 397; 365; 7.7 | 404; 366; 14.1 |

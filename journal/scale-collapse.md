@@ -153,3 +153,22 @@ The fixes end the collapse of the median node. **They do not reliably bring back
 **The pacer's token bucket** returned a token every two default intervals. A configured or stretched interval above that could never drain it, so the node counted as idle and stopped coalescing commits and wake-ups. At 64 nodes and `ack_interval = "60ms"`, that was 0.51 cores against 0.43 at 55 ms. A prototype that covered only the configured interval brought it to 0.41, for 40 to 63 ms more at the median of 16 nodes. The bucket now counts tokens instead of time, and refills by the interval in force; this version was not timed. The slow node of `flood_of_one_firm_is_slowed_to_what_the_slowest_node_carries` now has so much more CPU left that the flood's peak fell from 294 to 244 ms, below what the test requires as proof of a queue. So the test gives that node 1.5 instead of 1.6 times the CPU that it needs.
 
 Two storage tests failed after that change, because their harness makes every timeout late and so stretches the intervals. One ran until the scrub read from the disk, and in the other the harness answered a number check before it had started.
+
+## With pushes and pulls
+
+One run each (S), with the [new dissemination](dissemination.md) and padded connections. Cells are the p99 in ms at the 90th percentile node.
+
+| Committee | Goal | No fault | A third silent: onset; 10 s later | Median cores | Across regions per payload byte |
+|---|---|---|---|---|---|
+| 256 nodes of 3.5 cores, 50,000/s | 600 | 527 | Not run | 1.9 | 11.6, of which batches 7.3 |
+| 256 nodes with the 600 ms intervals and the rate per node of 1,000 | 1,500; 2,500 | 1,997 | 5,494; 3,447 | 0.15 | 10 to 24 |
+
+**The goals for 1,000 nodes are missed by the interval alone.** A message waits for a batch, an ack and a report, so up to three intervals. In that run all nodes start together, which
+is the worst phase. The goal needs about 380 ms, and the node has no CPU for that: among 999 mock peers (R, `node_cost`, without link-time optimization, at a load average of 50) it took
+1.1 to 1.3 cores at 600 ms. The profile is flat, and mostly the tally of 1,670 acks a second with 1,000 tips each. That node connected in 1.3 to 2.4 s, and took at most 773 MiB.
+
+**1,000 replicas do not fit in one process.** A replica holds every node's claim and vote for every chain, so the simulator's memory grows with `n³`. Idle, it took 0.2 GB at 128 nodes
+and 0.9 GB at 256, and 4.7 GB there under load. That extrapolates to over 50 GB at 1,000 nodes before any load. So the four hops of a region of 125 are untested.
+
+The drain tests of `tests/scale.rs` draw the load, the spare CPU and the fault from a seed. On the first version of the new mechanism, each of the three failed at one of its first five seeds:
+a node without neighbors stayed 2 s behind with idle cores, a common backlog fell by 0.1 s per second at half of the CPU, and a paused region of 12 was not current after 12 s.
