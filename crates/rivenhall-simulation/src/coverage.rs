@@ -22,6 +22,8 @@ const OBSERVED_COUNTERS: &[&str] = &[
     "B9: confirmation ahead of the log order",
     "B10: message shown before its confirmation",
     "B11: message shown from memory",
+    "B12: batch sent before its sync",
+    "B12: start after unsynced sending",
     "S8: start without a message shown from memory",
     "S7: chain unsettled",
     "S7: settled by all peers",

@@ -53,8 +53,8 @@ use self::view::View;
 use crate::crypto::SigningKey;
 use crate::membership::ballot::VerifiedBallot;
 use crate::membership::error::GovernanceError;
-use crate::state::DurableState;
 use crate::state::record::Record;
+use crate::state::{DurableState, RecoveryRecord};
 use crate::types::ack::Ack;
 use crate::types::batch::VerifiedBatch;
 use crate::types::chain_vector::Position;
@@ -95,6 +95,7 @@ macro_rules! create_view {
 #[derive(Clone, Debug)]
 pub struct Replica {
     key: SigningKey,
+    sends_before_sync: bool,
     state: DurableState,
     outbox: Outbox,
     peers: Peers,
@@ -129,6 +130,7 @@ impl Replica {
         let pacer = Pacer::new(settings.clone(), committee.size());
         let mut replica = Self {
             key,
+            sends_before_sync: settings.sends_before_sync,
             expiry_clock: ExpiryClock::new(settings.unnamed_producer_lifetime),
             snapshots: Snapshots::new(settings.is_rejoining, committee),
             outbox: Outbox::new(&state),
@@ -150,6 +152,10 @@ impl Replica {
             timeout: None,
             state,
         };
+        if replica.state.may_send_unsynced() {
+            let record = Record::Recovery(RecoveryRecord::UnsyncedSendingEnded);
+            replica.outbox.append_record(&mut replica.state, record);
+        }
         recovery::drop_uncertified_batches(&mut replica.state, &mut replica.outbox);
         // A new holder is added before an old one is removed, so that nothing is released in between.
         if has_archive {
@@ -725,6 +731,10 @@ impl Replica {
         let Self { key, state, outbox, pacer, tally, .. } = self;
         if self.peers.topology.has_relays() && pacer.batch_interval() <= pacer.ack_interval() {
             self.batcher.align_with_ack(self.acker.extended_at, pacer);
+        }
+        let has_queued_messages = self.batcher.queued_bytes() > 0 && outage.is_none();
+        if self.sends_before_sync && has_queued_messages {
+            outbox.request_unsynced_sending(state);
         }
         self.batcher.advance(now, pacer, outage, key, state, outbox);
         self.freshness.prober.is_requested |= self.batcher.take_probe_request();

@@ -2,7 +2,7 @@
 //!
 //! Every output is held until all records before it are durable. That one rule is the
 //! durability clause of B1, B3 and B5, and no caller can forget it. Only messages that this node
-//! has not signed can bypass it. Receipts first wait for their confirmation (B9).
+//! has not signed, and its batches under B12, can bypass it. Receipts first wait for their confirmation (B9).
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,8 +11,8 @@ use super::broadcast::confirmation::Confirmations;
 use super::broadcast::delivery::WorkList;
 use super::broadcast::unsynced_deliveries::UnsyncedDeliveries;
 use super::retention::space::DiskSpace;
-use crate::state::DurableState;
 use crate::state::record::Record;
+use crate::state::{DurableState, RecoveryRecord};
 use crate::types::ack::VerifiedAck;
 use crate::types::batch::VerifiedBatch;
 use crate::types::counters::Counters;
@@ -49,6 +49,8 @@ pub(super) struct Outbox {
     immediate_outputs: VecDeque<Output>,
     /// Batches and acks of this node, until dissemination addresses them in the same step.
     own_messages: VecDeque<OwnMessage>,
+    /// B12: the index of this process's [`RecoveryRecord::UnsyncedSending`].
+    unsynced_sending_index: Option<LogIndex>,
     durable_index: LogIndex,
     /// The size of each record above `durable_index`, and their sum.
     unsynced_sizes: VecDeque<usize>,
@@ -67,6 +69,7 @@ impl Outbox {
             outputs: VecDeque::new(),
             immediate_outputs: VecDeque::new(),
             own_messages: VecDeque::new(),
+            unsynced_sending_index: None,
             durable_index: state.last_index(),
             unsynced_sizes: VecDeque::new(),
             unsynced_bytes: 0,
@@ -110,6 +113,19 @@ impl Outbox {
 
     pub(super) fn push_own_message(&mut self, message: OwnMessage) {
         self.own_messages.push_back(message);
+    }
+
+    /// B12: lets own batches bypass the log, once the next start is certain to know of that.
+    pub(super) fn request_unsynced_sending(&mut self, state: &mut DurableState) {
+        if self.unsynced_sending_index.is_none() {
+            let index =
+                self.append_record(state, Record::Recovery(RecoveryRecord::UnsyncedSending));
+            self.unsynced_sending_index = Some(index);
+        }
+    }
+
+    pub(super) fn may_send_unsynced(&self) -> bool {
+        self.unsynced_sending_index.is_some_and(|index| index <= self.durable_index)
     }
 
     pub(super) fn poll_own_message(&mut self) -> Option<OwnMessage> {

@@ -36,6 +36,10 @@ pub enum RecoveryRecord {
     Settled(NodeId),
     /// S7: an operator lets the node publish although chains are unsettled.
     SettlementOverride,
+    /// B12: from here on, a batch of this node may leave before its record is durable.
+    UnsyncedSending,
+    /// B12: the process that has done so has ended, so peers may have batches that the log lacks.
+    UnsyncedSendingEnded,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -117,6 +121,8 @@ impl DurableState {
             RecoveryRecord::Unsettled(chains) => self.unsettled = chains.clone(),
             RecoveryRecord::Settled(chain) => _ = self.unsettled.remove(chain),
             RecoveryRecord::SettlementOverride => self.apply_settlement_override(),
+            RecoveryRecord::UnsyncedSending => self.writers.may_send_unsynced = true,
+            RecoveryRecord::UnsyncedSendingEnded => self.end_unsynced_sending(),
             RecoveryRecord::Unreported(chains) => self.recovery.unreported_chains = chains.clone(),
             RecoveryRecord::Conflicts { chain, count } => {
                 self.chains[chain.index()].conflict_count += count;

@@ -21,6 +21,8 @@ pub(super) struct WriterState {
     pub(super) signing_incarnation: Incarnation,
     /// O7: by forked chain, the incarnation below which this node's tip may omit one of its votes.
     pub(super) min_reported_incarnations: BTreeMap<NodeId, Incarnation>,
+    /// B12: whether batches above `signed_tip`, in its incarnation, may have left the node.
+    pub(super) may_send_unsynced: bool,
 }
 
 impl DurableState {
@@ -122,6 +124,20 @@ impl DurableState {
         self.writers.min_reported_incarnations.insert(chain, self.get_writer_incarnation(chain));
         let chain = &mut self.chains[chain.index()];
         chain.truncate(chain.certified_height());
+    }
+
+    /// B12
+    pub fn may_send_unsynced(&self) -> bool {
+        self.writers.may_send_unsynced
+    }
+
+    /// B12: the node is no longer the writer, so it reopens its chain (O6). No header of that incarnation
+    /// counts as lost (S2). One of a later incarnation does: its opening was durable before it left.
+    pub(super) fn end_unsynced_sending(&mut self) {
+        let WriterState { signed_tip, may_send_unsynced, .. } = &mut self.writers;
+        *signed_tip =
+            Tip { incarnation: signed_tip.incarnation, height: Height(u64::MAX), ..Tip::default() };
+        *may_send_unsynced = false;
     }
 
     /// The end of a recovery. Every incarnation that the lost disk has opened had `q` reports, so the

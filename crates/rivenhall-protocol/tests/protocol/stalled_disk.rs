@@ -1,4 +1,5 @@
 //! B11, S8: subscribers read from memory what q peers have reported, also if the node then crashes.
+//! B12: its own batches may leave before their sync.
 
 use crate::harness::*;
 
@@ -135,4 +136,62 @@ fn s8_false_or_lost_delivery_in_a_reply_blocks_no_start() {
         send_reply(&mut node, peer, nonce, height);
     }
     assert_eq!(node.replica.phase(), Phase::Active);
+}
+
+/// Node 0 has published message 1, and its disk has then stalled.
+fn create_stalled_sender(sends_before_sync: bool) -> Cluster {
+    let settings = Settings { sends_before_sync, ..Settings::default() };
+    let mut cluster = Cluster::with_settings(&Fixture::new(), &settings);
+    cluster.nodes[0].submit_numbers(1, 1..=1, "a");
+    cluster.run_for(SECOND);
+    cluster.nodes[0].take_events(1);
+    cluster.nodes[0].is_disk_stalled = true;
+    cluster
+}
+
+#[test]
+fn b12_batch_leaves_before_its_sync_only_if_enabled_and_has_no_receipt() {
+    for (sends_before_sync, sequence) in [(false, 1), (true, 2)] {
+        let mut cluster = create_stalled_sender(sends_before_sync);
+        cluster.nodes[0].submit_numbers(1, 2..=2, "b");
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.list_sequences(0), [sequence; 4]);
+        assert_eq!(cluster.nodes[0].take_events(1), []);
+    }
+}
+
+#[test]
+fn b12_first_batch_waits_until_the_next_start_would_know() {
+    let settings = Settings { sends_before_sync: true, ..Settings::default() };
+    let mut node = Node::with_settings(&Fixture::new(), 0, settings);
+    node.is_disk_stalled = true;
+    node.submit_numbers(1, 1..=1, "a");
+    assert_eq!(
+        (node.get_member(0).stored_height, node.list_sent_batches(None).len()),
+        (Height(1), 0)
+    );
+}
+
+#[test]
+fn b12_restarted_sender_signs_no_second_header_whoever_has_its_lost_batch() {
+    for (holder_count, restart) in (0..4).flat_map(|count| Restart::ALL.map(|it| (count, it))) {
+        let mut cluster = create_stalled_sender(true);
+        cluster.nodes[0].write_checkpoint();
+        cluster.nodes[0].submit_numbers(1, 2..=2, "lost");
+        cluster
+            .run_with_links(SECOND, |source, destination| source.max(destination) <= holder_count);
+        // The setting may have changed.
+        cluster.nodes[0].settings.sends_before_sync = false;
+        cluster.nodes[0].restart_replica(restart);
+        assert_ne!(cluster.nodes[0].replica.phase(), Phase::Active);
+        cluster.run_for(10 * SECOND);
+        let sequence = cluster.list_sequences(0)[0];
+        assert!(sequence == 2 || holder_count < 3, "a delivered message is lost");
+        cluster.nodes[0].submit_numbers(2, sequence + 1..=sequence + 1, "new");
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.list_sequences(0), [sequence + 1; 4]);
+        for member in cluster.nodes.iter().map(|node| node.get_member(0)) {
+            assert_eq!((member.has_equivocated, member.incarnation), (false, Incarnation(0)));
+        }
+    }
 }

@@ -160,7 +160,12 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
     let log = &world.machines[machine].log;
     match record {
         Record::Batch(batch) => {
-            let is_new = !history.batches.contains_key(&batch.header().digest());
+            let (header, digest) = (batch.header(), batch.header().digest());
+            let slot = ("B1", header.sender, header.incarnation, header.height.0);
+            // B12: a batch may leave, and reach other logs, before its signer's.
+            let is_new = !(history.batches.contains_key(&digest)
+                || history.statements.contains_key(&slot))
+                || (log.replayed_state.may_send_unsynced() && !log.digests.contains(&digest));
             history.insert_batch(batch);
             // A node can fetch a batch of its own again, after a disk loss or a handover.
             if batch.header().signer() == log.node()
@@ -239,6 +244,9 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
             let previous = history.to_shown_cursor(log);
             confirmation_order::check_confirmation_order(history, log, previous, ids, coverage);
             ids.iter().for_each(|&id| shown::check_showing(world, machine, id));
+        }
+        Record::Recovery(RecoveryRecord::UnsyncedSendingEnded) => {
+            coverage.count("B12: start after unsynced sending");
         }
         Record::Recovery(RecoveryRecord::Unsettled(_)) => coverage.count("S7: chain unsettled"),
         Record::Recovery(RecoveryRecord::Settled(_)) => coverage.count("S7: settled by all peers"),

@@ -28,9 +28,17 @@ pub(super) fn check_statement(world: &mut World, machine: usize, message: &PeerM
         _ => return,
     };
     let rule = slot.0;
-    match world.history.statements.insert(slot, digest) {
-        None => assert!(log.digests.contains(&digest), "{rule}: {} is not durable", description()),
-        Some(first) => assert!(first == digest, "{rule}: {} is signed twice", description()),
+    match (world.history.statements.insert(slot, digest), message) {
+        (None, PeerMessage::Batch(batch))
+            if log.replayed_state.may_send_unsynced() && !batch.header().is_opening() =>
+        {
+            let is_unsynced = !log.digests.contains(&digest);
+            world.coverage.add_events("B12: batch sent before its sync", is_unsynced.into());
+        }
+        (None, _) => {
+            assert!(log.digests.contains(&digest), "{rule}: {} is not durable", description())
+        }
+        (Some(first), _) => assert!(first == digest, "{rule}: {} is signed twice", description()),
     }
 }
 

@@ -135,7 +135,9 @@ impl Tally {
         self.reports.handle_ack(signer);
         self.early_reports.handle_ack(signer);
         let has_lost_disk = previous.is_some_and(|it| it.statement.version().0 < version.0);
-        if has_lost_disk {
+        // B12: its unsynced batches may have depended on deliveries that it has lost.
+        let get_incarnation = |ack: &VerifiedAck| ack.get_entry(signer).writer_incarnation();
+        if has_lost_disk || previous.is_some_and(|it| get_incarnation(it) < get_incarnation(&ack)) {
             self.delivered_heights.iter_column(signer).for_each(|claim| *claim = Height(0));
         }
         self.insert_delivered(signer, &ack.progress.delivered);

@@ -182,11 +182,13 @@ impl Pusher {
         }
         receivers.announced.iter().for_each(|&peer| announce_item(item, peer, links, view));
         links.handle_own_message(&receivers.pushed, view);
+        let is_immediate = matches!(item, Item::Batch(_)) && outbox.may_send_unsynced();
+        let push_output = if is_immediate { Outbox::push_immediately } else { Outbox::push_output };
         if receivers.pushed.len() + 1 == view.peers.count_reachable() {
-            return outbox.push_output(Output::Broadcast(outgoing));
+            return push_output(outbox, Output::Broadcast(outgoing));
         }
         for peer in receivers.pushed {
-            outbox.push_output(Output::Send(peer, outgoing.clone()));
+            push_output(outbox, Output::Send(peer, outgoing.clone()));
         }
     }
 

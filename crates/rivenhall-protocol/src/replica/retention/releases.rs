@@ -104,9 +104,13 @@ impl Releases<'_> {
     }
 }
 
-/// G2: what `node_count` nodes report as delivered.
+/// G2: what `node_count` nodes report as delivered. A batch's dependencies need not be durable (B12).
 fn select_delivered_heights(node_count: usize, tally: &Tally, state: &DurableState) -> Position {
-    let compute_height =
-        |chain| select_height(tally.list_delivered_heights(chain, state), node_count);
+    let get_report = |node| match node == state.node() {
+        true => state.delivered_position(),
+        false => tally.get_newest_ack(node).map_or(Position::ZERO, |ack| &ack.progress.delivered),
+    };
+    let reports = Vec::from_iter(state.committee().node_ids().map(get_report));
+    let compute_height = |chain| select_height(reports.iter().map(|it| it[chain]), node_count);
     state.committee().node_ids().map(compute_height).collect()
 }

@@ -1,0 +1,57 @@
+# Sending a batch before its sync
+
+## Problem
+
+On 64 machines, the slowest 1% of batches came from starved senders whose own commit took 180 to 380 ms. In another set, the busiest sender's commits took 0.6 to
+1.2 s for half a minute. Such a sender sets the p99 of every subscriber, whereas a slow voter or [subscriber's node](stalled-disk.md) no longer does.
+
+B1 syncs a batch first only so that the sender never signs a second header for its slot. The signature is no vote: the sender's vote is in its ack.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Sync the batch alone, in a small file | Rejected by reasoning. It is still a sync on a starved machine, and its dependencies may be lost. |
+| Recover (S3) after each crash | Rejected. A power loss of all nodes would never end. |
+| Send early under a lease of heights, renewed while commits are slow | Not built. The first stall is unprotected, and a restart's behavior would depend on the disk's history. |
+| **Send early, and reopen the chain after each restart** | Built, as `protocol.send_before_sync`. Takeovers already have every step (O4, O6). |
+
+## Safety argument
+
+**No fork.** A record says that the process may send unsynced batches, and is durable before the first leaves. The next start finds it, and takes its incarnation
+as used up to the highest height, as after a recovery. It is then not the writer, treats its chain like a sibling's, and announces a new incarnation. An opening still waits for its
+sync, and no batch precedes its delivery. So the log always knows the incarnation of every batch that has left.
+
+**P1 to P6.** The voters' rules do not change, and the sender's acks and reports still wait for the log. The opening covers `q` reports, so it keeps every batch that can be certified.
+The confirmation model needs no change: its adversary already controls the writer, and may lose, keep or supersede any batch. A dropped batch has no receipt, and its retry is new.
+
+**Dependencies become weaker claims.** An unsynced batch may depend on a delivery that the sender then loses.
+
+- Nobody acks it without delivering that, and otherwise the opening drops it.
+- G2 counted dependencies towards the `q` nodes that hold a range. It now counts only acks.
+- Fetching and C1 still use them. A peer forgets a node's claims when that node's chain gets a new incarnation, as after a disk loss.
+
+**S2** no longer reveals an old disk or a clone by a header of that incarnation. Acks still do.
+
+The simulator turns the setting on in a third of its runs. With it on in all of them, 600 seeds had 71,000 unsynced batches and 3,200 such restarts, and no fork or
+wrong answer. Five failed otherwise: three through an overflow in the pull planner, now fixed, one by its time limit on a busy machine, and one because a recovering node
+never got a snapshot. Its peers, with budgets of 200 KB, deleted each position before they attested it.
+
+## Measurements
+
+One run each with the `simulation` profile, on 4 cores of a machine with a load average above 80, so the differences count and not the levels.
+
+| Case | Off: completion p50; p99, ms | On |
+|---|---|---|
+| 4 nodes at 2,000/s, and one of the senders has syncs of 300 ms | 97; 1,626 | 103; 604, and 52; 177 |
+| 4 nodes at 1,000/s, all with syncs of 20 ms | 279; 641 | 125; 337 |
+
+Receipts still wait for the sender's disk, and so does a batch that a peer has to pull from it. A sender still stops at 8 MiB of unsynced batches.
+
+## Why it is off
+
+- Each restart of a node that has published costs an announcement and an opening with `q` acks, at every node. That is quadratic in bytes, and cubic if all restart.
+- Each announcement makes the chain's reports ineligible (B10), and can leave a node that loses its disk then waiting for every peer (S7).
+- It has not run on many machines. A graceful stop could clear the record, which would remove most of the cost.
+
+With the setting always on, an own batch would need no proof of its sync (S1), so the mark's sync and the second series of tail copies could go.
