@@ -294,12 +294,12 @@ fn decode_frames(
     totals.add_amount("received frames/s", frames.len() as f64);
     for frame in frames {
         match frame {
-            Frame::Batch(bytes) => totals.add_bytes("received MB/s: batches", bytes.len()),
+            Frame::Batch(_, bytes) => totals.add_bytes("received MB/s: batches", bytes.len()),
             Frame::CompactAck(bytes) => totals.add_bytes("received MB/s: acks", bytes.len()),
         }
     }
     let bundle = frames.iter().map(|frame| match frame {
-        Frame::Batch(bytes) => UnverifiedMessage::Frame(bytes.clone()),
+        Frame::Batch(_, bytes) => UnverifiedMessage::Frame(bytes.clone()),
         Frame::CompactAck(bytes) => {
             UnverifiedMessage::Ack(decoder.decode_ack(bytes).expect("the stream is valid"))
         }

@@ -12,7 +12,7 @@ pub const OWN_NODE: NodeId = NodeId(0);
 /// Messages that arrive within this time are one step.
 pub const STEP: Duration = Duration::from_micros(STEP_US);
 const STEP_US: u64 = 200;
-const FLUSHES_PER_INTERVAL: u64 = 4;
+const TICKS_PER_INTERVAL: u64 = 6;
 
 #[derive(clap::Args)]
 pub struct SyntheticLoad {
@@ -57,9 +57,30 @@ impl Regions {
         self.round_trip_ms[source % self.count()][destination % self.count()] * 500
     }
 
-    /// The signer itself if it has node 0's region or rank, and otherwise the relay of its rank.
-    fn find_source(&self, signer: usize) -> usize {
-        if signer < self.count() { signer } else { signer - signer % self.count() }
+    /// R6: the peer from which node 0 gets `feed`. A region of over 11 nodes has other exits, and
+    /// pulls instead of some pushes.
+    fn find_source(&self, feed: Feed, node_count: usize) -> NodeId {
+        let (signer, count) = (feed.signer.index(), self.count());
+        let stripe = if let Lane::Stripe(stripe) = feed.lane { Some(stripe.into()) } else { None };
+        match NodeId(((signer + stripe.unwrap_or(0) * count) % node_count / count * count) as u16) {
+            OWN_NODE if signer.is_multiple_of(count) => feed.signer,
+            OWN_NODE => NodeId((signer % count) as u16),
+            // Node 0 would take itself for the exit.
+            entry if entry == feed.signer && stripe.is_some() => {
+                self.find_substitute(feed.signer, node_count)
+            }
+            entry => entry,
+        }
+    }
+
+    /// A neighbor that relays the items of `signer` in place of node 0.
+    pub fn find_substitute(&self, signer: NodeId, node_count: usize) -> NodeId {
+        let mut neighbors = (0..node_count as u16).step_by(self.count()).skip(1).map(NodeId);
+        neighbors.find(|&neighbor| neighbor != signer).unwrap_or(signer)
+    }
+
+    pub fn is_local(&self, node: NodeId) -> bool {
+        node.index().is_multiple_of(self.count())
     }
 }
 
@@ -69,7 +90,8 @@ enum SignedMessage {
 }
 
 pub enum Frame {
-    Batch(Bytes),
+    /// With its signer.
+    Batch(NodeId, Bytes),
     CompactAck(Bytes),
 }
 
@@ -100,19 +122,20 @@ impl SyntheticLoad {
 
         let (mut steps, mut in_flight) = (Steps::new(), BTreeMap::new());
         let mut encoders = vec![AckEncoder::new(committee); node_count];
-        let mut receive_message = |((step, signer, _), message): ((u64, usize, u64), _)| {
-            let source = regions.find_source(signer);
-            let frame = match message {
-                SignedMessage::Batch(it) => {
-                    Frame::Batch(encode_batch(&it.header, &it.body).to_frame())
-                }
-                SignedMessage::Ack(it) => {
-                    Frame::CompactAck(encoders[source].encode_ack(&it).to_frame())
-                }
+        let mut receive_message =
+            |((step, ..), (source, message)): ((u64, usize, u64), (NodeId, _))| {
+                let frame = match message {
+                    SignedMessage::Batch(it) => Frame::Batch(
+                        it.header.sender,
+                        encode_batch(&it.header, &it.body).to_frame(),
+                    ),
+                    SignedMessage::Ack(it) => {
+                        Frame::CompactAck(encoders[source.index()].encode_ack(&it).to_frame())
+                    }
+                };
+                steps.resize_with(step as usize + 1, BTreeMap::new);
+                steps[step as usize].entry(source).or_default().push(frame);
             };
-            steps.resize_with(step as usize + 1, BTreeMap::new);
-            steps[step as usize].entry(NodeId(source as u16)).or_default().push(frame);
-        };
         let count_messages =
             |batch_count| batch_count * self.rate * self.interval_ms / 1000 / node_count as u64;
         let mut message_counts = (0..).map(|it| count_messages(it + 1) - count_messages(it));
@@ -150,21 +173,24 @@ impl SyntheticLoad {
                 chains[node].push(batch.header.tip());
                 parents[node] = Some(batch.header.content.clone());
 
-                let source = regions.find_source(node);
-                let mut arrival_us = now_us + regions.get_delay_us(node, 0);
-                if source != node {
-                    let offset_us = interval_us - get_phase_us(source);
-                    let flush_interval_us = interval_us / FLUSHES_PER_INTERVAL;
-                    arrival_us =
-                        (arrival_us + offset_us).next_multiple_of(flush_interval_us) - offset_us;
-                }
                 let is_late_stripe = (round + node as u64).is_multiple_of(8);
                 let delay_ms =
                     self.batch_delay_ms + self.stripe_delay_ms * u64::from(is_late_stripe);
-                let [ack_step, batch_step] =
-                    [0, delay_ms].map(|delay_ms| (arrival_us + delay_ms * 1000) / STEP_US);
-                in_flight.insert((batch_step, node, 2 * round), SignedMessage::Batch(batch));
-                in_flight.insert((ack_step, node, 2 * round + 1), SignedMessage::Ack(ack));
+                let messages = [
+                    (Feed::from_header(&batch.header), SignedMessage::Batch(batch), delay_ms),
+                    (Feed { signer: peer, lane: Lane::Acks }, SignedMessage::Ack(ack), 0),
+                ];
+                for ((feed, message, delay_ms), number) in messages.into_iter().zip(2 * round..) {
+                    let source = regions.find_source(feed, node_count);
+                    let mut arrival_us = now_us + regions.get_delay_us(node, 0);
+                    if source != peer && regions.is_local(source) {
+                        let offset_us = interval_us - get_phase_us(source.index());
+                        let tick_us = interval_us / TICKS_PER_INTERVAL;
+                        arrival_us = (arrival_us + offset_us).next_multiple_of(tick_us) - offset_us;
+                    }
+                    let step = (arrival_us + delay_ms * 1000) / STEP_US;
+                    in_flight.insert((step, node, number), (source, message));
+                }
                 in_flight
                     .extract_if(..(now_us / STEP_US, 0, 0), |_, _| true)
                     .for_each(&mut receive_message);

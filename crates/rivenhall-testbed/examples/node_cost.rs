@@ -2,6 +2,7 @@
 //! peers over TLS, from traffic that is signed beforehand, and a subscriber that commits its cursor.
 //! `docs/performance.md` has the commands.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -18,7 +19,9 @@ use rivenhall_client::{Client, SubscribeOptions};
 use rivenhall_node::process::NodeProcess;
 use rivenhall_node::provision::{ClusterPlan, PORTS_PER_NODE, generate_cluster, reserve_ports};
 use rivenhall_node::{NodeConfig, load_signing_key};
-use rivenhall_protocol::{Committee, NodeId, PeerMessage, RecoveryMessage};
+use rivenhall_protocol::{
+    Ack, AckDecoder, AckEncoder, Committee, NodeId, NodeLoad, PeerMessage, RecoveryMessage,
+};
 use rivenhall_simulation::synthetic::{Frame, OWN_NODE, Regions, STEP, SyntheticLoad, create_echo};
 use rivenhall_testbed::starve_cores;
 use rustix::process::Pid;
@@ -36,6 +39,7 @@ const PING: u8 = 1;
 const PONG: u8 = 2;
 const KEEPALIVE: u8 = 3;
 const COMPACT_ACK: u8 = 4;
+const TIMESTAMP: u8 = 5;
 /// The wire version and the committee digest, which the node ID follows.
 const HELLO_PREFIX_BYTES: usize = 36;
 const IDLE_DURATION: Duration = Duration::from_secs(3);
@@ -78,11 +82,14 @@ struct MockPeer {
     counters: Arc<Counters>,
     /// Bounded by the generated load. Backpressure would lower the rate that is offered to the node.
     writes: mpsc::UnboundedSender<Vec<u8>>,
+    started_at: Instant,
+    /// The node's load and write interval, by its last update to any peer.
+    node_state: Arc<Mutex<(NodeLoad, Duration)>>,
 }
 
 impl MockPeer {
     fn send_frames(&self, frames: impl IntoIterator<Item = (u8, Bytes)>) {
-        let mut bytes = Vec::new();
+        let mut bytes = encode_header(TIMESTAMP, self.started_at.elapsed().as_millis() as u32);
         for (kind, body) in frames {
             bytes.extend(encode_header(kind, body.len() as u32));
             bytes.extend_from_slice(&body);
@@ -154,10 +161,61 @@ impl MockPeer {
     }
 
     fn handle_message(&self, message: PeerMessage) {
+        if let PeerMessage::Link(update) = &message {
+            let write_interval = Duration::from_millis(update.write_interval_ms.into());
+            *self.node_state.lock() = (update.load, write_interval);
+        }
         create_echo(&message).into_iter().for_each(|echo| self.send_message(echo));
         if let PeerMessage::Recovery(RecoveryMessage::Request { nonce }) = message {
             let response = RecoveryMessage::Response { nonce, statements: Arc::default() };
             self.send_message(PeerMessage::Recovery(response));
+        }
+    }
+}
+
+/// R6: what the peers do for a congested node. They skip it as an exit and entry, and write less often,
+/// with only the newest ack of each signer. They answer no request, so they push even when it is behind.
+struct Links {
+    regions: Regions,
+    peers: Vec<MockPeer>,
+    /// These three are indexed by node. The decoders read the generated streams.
+    decoders: Vec<AckDecoder>,
+    encoders: Vec<AckEncoder>,
+    written_at: Vec<Instant>,
+    writes: BTreeMap<NodeId, (Vec<Bytes>, BTreeMap<NodeId, Ack>)>,
+}
+
+impl Links {
+    fn send_step(&mut self, now: Instant, bundles: BTreeMap<NodeId, Vec<Frame>>) {
+        let (load, write_interval) = *self.peers[0].node_state.lock();
+        for (source, frames) in bundles {
+            let select_peer = |signer, is_batch| {
+                let is_relayed = !self.regions.is_local(source) || (is_batch && signer == source);
+                let substitute = self.regions.find_substitute(signer, self.written_at.len());
+                if is_relayed && load != NodeLoad::Normal { substitute } else { source }
+            };
+            for frame in frames {
+                match frame {
+                    Frame::Batch(signer, body) => {
+                        self.writes.entry(select_peer(signer, true)).or_default().0.push(body);
+                    }
+                    Frame::CompactAck(body) => {
+                        let ack = self.decoders[source.index()].decode_ack(&body);
+                        let ack = ack.expect("the generated stream is valid");
+                        let write = self.writes.entry(select_peer(ack.signer(), false));
+                        write.or_default().1.insert(ack.signer(), ack);
+                    }
+                }
+            }
+        }
+        let is_due =
+            |peer: &NodeId, _: &mut _| self.written_at[peer.index()] + write_interval <= now;
+        for (peer, (batches, acks)) in Vec::from_iter(self.writes.extract_if(.., is_due)) {
+            let encoder = &mut self.encoders[peer.index()];
+            let acks = acks.values().map(|ack| (COMPACT_ACK, encoder.encode_ack(ack).to_frame()));
+            let batches = batches.into_iter().map(|body| (MESSAGE, body));
+            self.peers[peer.index() - 1].send_frames(batches.chain(acks));
+            self.written_at[peer.index()] = now;
         }
     }
 }
@@ -280,10 +338,17 @@ async fn main() -> Result<()> {
     let steps = load.generate_steps(&committee, &keys.collect::<Result<Vec<_>, _>>()?, &regions);
 
     let (counters, mut tasks, mut peers) = (Arc::<Counters>::default(), JoinSet::new(), Vec::new());
+    let node_state = Arc::<Mutex<_>>::default();
     for config in &configs[1..] {
         // Bounded by the frames of `steps`, which are in memory already, and one pong per ping.
         let (writes, receiver) = mpsc::unbounded_channel();
-        let peer = MockPeer { committee: committee.clone(), counters: counters.clone(), writes };
+        let peer = MockPeer {
+            committee: committee.clone(),
+            counters: counters.clone(),
+            writes,
+            started_at: Instant::now(),
+            node_state: node_state.clone(),
+        };
         tasks.spawn(peer.clone().serve_connection(config.clone(), receiver));
         peers.push(peer);
     }
@@ -323,6 +388,14 @@ async fn main() -> Result<()> {
 
     let (step_count, started_at) = (steps.len(), meter.started_at);
     let mut steps = (0..).zip(steps);
+    let mut links = Links {
+        regions,
+        peers,
+        decoders: vec![AckDecoder::new(&committee); node_count],
+        encoders: vec![AckEncoder::new(&committee); node_count],
+        written_at: vec![started_at; node_count],
+        writes: BTreeMap::new(),
+    };
     for (phase, count) in
         [("warm-up", step_count / 2), ("load", step_count * 2 / 5), ("end", step_count)]
     {
@@ -332,12 +405,7 @@ async fn main() -> Result<()> {
         let send_steps = async {
             for (index, bundles) in steps.by_ref().take(count) {
                 sleep_until(started_at + STEP * index).await;
-                for (source, frames) in bundles {
-                    peers[source.index() - 1].send_frames(frames.into_iter().map(|it| match it {
-                        Frame::Batch(body) => (MESSAGE, body),
-                        Frame::CompactAck(body) => (COMPACT_ACK, body),
-                    }));
-                }
+                links.send_step(started_at + STEP * index, bundles);
             }
         };
         meter.print_rates(phase, send_steps).await?;
