@@ -120,7 +120,7 @@ fn advance_base(step: &Step, boundary: &Position) -> Result<bool> {
     let snapshot = match ignore_lost(base.advance_to(
         &target,
         committee,
-        &step.reader.open_local_history(),
+        &step.reader.keep_segments_open().open_local_history(),
     ))? {
         Some(snapshot) => snapshot,
         None if store.defer_to_archiver(&target) => return Ok(false),
