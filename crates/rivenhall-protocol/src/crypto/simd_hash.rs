@@ -206,7 +206,8 @@ pub(crate) fn hash_inputs(domain: Option<Domain>, inputs: &[&[u8]]) -> Vec<Diges
     let max_bytes =
         inputs.len().min(Platform::detect().simd_degree()).saturating_sub(1) * CHUNK_LEN;
     let shares_lanes = |input: &[u8]| (BLOCK_LEN..=max_bytes).contains(&input.len());
-    let mut chunks = Vec::with_capacity(2 * inputs.len());
+    let (mut chunks, mut later_chunks) =
+        (Vec::with_capacity(2 * inputs.len()), Vec::with_capacity(inputs.len()));
     for input in inputs.iter().filter(|input| shares_lanes(input)) {
         for (bytes, chunk_index) in input.chunks(CHUNK_LEN).zip(0..) {
             let shape = Shape {
@@ -215,9 +216,12 @@ pub(crate) fn hash_inputs(domain: Option<Domain>, inputs: &[&[u8]]) -> Vec<Diges
                 has_partial_block: !bytes.len().is_multiple_of(BLOCK_LEN),
                 is_root: bytes.len() == input.len(),
             };
-            chunks.push(Chunk { shape, bytes, output_index: chunks.len() });
+            let chunk = Chunk { shape, bytes, output_index: chunks.len() + later_chunks.len() };
+            if chunk_index == 0 { &mut chunks } else { &mut later_chunks }.push(chunk);
         }
     }
+    // The chunks of equal inputs of up to 2 KiB are then sorted already.
+    chunks.append(&mut later_chunks);
     chunks.sort_by_key(|chunk| chunk.shape);
     let mut values = vec![ChainingValue::default(); chunks.len()];
     for group in chunks.chunk_by(|first, second| first.shape == second.shape) {
@@ -276,7 +280,8 @@ fn merge_chunks(
     chunk_counts: impl Iterator<Item = usize>,
 ) -> impl Iterator<Item = ChainingValue> {
     // The part of `values` that holds each tree's current level.
-    let mut levels = Vec::from_iter(chunk_counts.scan(0, |end, count| {
+    let mut levels = Vec::with_capacity(values.len());
+    levels.extend(chunk_counts.scan(0, |end, count| {
         *end += count;
         Some(*end - count..*end)
     }));
@@ -285,9 +290,11 @@ fn merge_chunks(
         let is_root = levels.iter().all(|level| level.len() <= 2);
         let is_merged = |level: &Range<usize>| level.len() > 2 || is_root && level.len() == 2;
         let flags = lanes.flags | if is_root { PARENT | ROOT } else { PARENT };
-        let blocks = (levels.iter().filter(|level| is_merged(level)))
-            .flat_map(|level| values[level.clone()].as_flattened().as_chunks::<BLOCK_LEN>().0);
-        let parents = Lanes { flags, last_block_flags: 0, ..lanes }.compress(blocks);
+        let mut blocks = Vec::with_capacity(values.len() / 2 + MAX_LANE_COUNT);
+        for level in levels.iter().filter(|level| is_merged(level)) {
+            blocks.extend(values[level.clone()].as_flattened().as_chunks::<BLOCK_LEN>().0);
+        }
+        let parents = Lanes { flags, last_block_flags: 0, ..lanes }.compress(blocks.into_iter());
         let mut parents = parents.into_iter();
         for level in levels.iter_mut().filter(|level| is_merged(level)) {
             let unpaired = (level.len() % 2 == 1).then_some(values[level.end - 1]);

@@ -181,7 +181,9 @@ impl<'a> FingerprintBatch<'a> {
 
     pub(crate) fn compute_fingerprints(self, firm: &str) -> impl Iterator<Item = Digest> {
         let payload_digests = simd_hash::hash_inputs(None, &self.payloads);
-        let (mut bytes, mut ranges) = (Vec::new(), Vec::with_capacity(self.metadata.len()));
+        let count_bytes = |metadata: &&[u8]| 1 + firm.len() + metadata.len() + size_of::<Digest>();
+        let mut bytes = Vec::with_capacity(self.metadata.iter().map(count_bytes).sum());
+        let mut ranges = Vec::with_capacity(self.metadata.len());
         for (metadata, payload) in self.metadata.into_iter().zip(payload_digests) {
             let start = bytes.len();
             put_fingerprint_input(&mut bytes, firm, metadata, payload);
