@@ -33,6 +33,10 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 
+/// glibc takes a tenth of a core to search the heap that the generated frames leave behind.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// The kinds of frames in the peer stream.
 const MESSAGE: u8 = 0;
 const PING: u8 = 1;
