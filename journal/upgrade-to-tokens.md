@@ -78,3 +78,14 @@ absent node, restarts, and a backup or an empty disk. Two batches under one numb
 | `upgrade_under_load.py`, seeds 1 to 20 | The binaries of 5fc7d67 are killed under 6 or 9 publishers of 2,000 messages a second, which keep running. Every message is shown once, in order and as its receipt says. |
 
 In those 20 runs, a debug build on four shared cores was ready 0.7 to 2.9 s after its start, also with a backup or an empty disk. With an absent node it took 5.0 and 5.3 s: 2 s for S2, and 2 s until the takeover.
+
+Each clause has a mutant, and a test of `upgrade.rs` detects each. The 48 default schedules also found these by themselves:
+
+| Without | First failure |
+|---|---|
+| The comparison with delivered messages (U3) | Seed 0: two contents |
+| The comparison with acked ones (U3) | Seed 19: two contents |
+| A recovery's exemption (U3) | Seed 20: the recoveries do not end the block |
+| The takeover of a chain without a cut (U2) | Seed 1: a blocked firm |
+
+They did not find the mutant in which peers ack a token before the cuts, because that mutant left the honest sender's own check in place. It now removes that too, and was not run again.

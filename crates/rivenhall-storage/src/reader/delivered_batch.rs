@@ -9,7 +9,7 @@ use rivenhall_protocol::{
     VerifiedBatch,
 };
 
-use super::bounded_order::contains_index;
+use super::legacy::bounded_order::contains_index;
 
 #[derive(Clone, Debug)]
 pub struct DeliveredBatch {

@@ -1,11 +1,10 @@
 //! The read side of a store: finding and loading indexes, records and batches.
 
-mod bounded_order;
 mod certificates;
-mod copy_horizon;
 mod delivered_batch;
 mod delivery;
 mod extract;
+mod legacy;
 mod live;
 mod open_segments;
 mod order_check;

@@ -12,8 +12,8 @@ use rivenhall_protocol::{
     Cursor, Delivery, DuplicateRun, LogIndex, MessageId, NodeId, Position, Sequence,
 };
 
-use super::bounded_order::{LateCopies, Precondition, SearchStep};
-use super::copy_horizon::{CopyHorizons, has_confirmed_cut};
+use super::legacy::bounded_order::{LateCopies, Precondition, SearchStep};
+use super::legacy::copy_horizon::{CopyHorizons, has_confirmed_cut};
 use super::{DeliveredBatch, Medium, StoreReader, StoredBatch};
 use crate::archive::{Chunk, Replay};
 use crate::error::{Result, StorageError, ignore_deleted};

@@ -12,12 +12,12 @@ use rivenhall_protocol::{
 };
 
 use super::copy_horizon::CopyHorizons;
-use super::subscription::{count_covered, get_last_id, list_links, to_range};
-use super::{StoreReader, StoredBatch, StoredDelivery, Subscription};
 use crate::error::{Result, StorageError};
+use crate::reader::subscription::{count_covered, get_last_id, list_links, to_range};
+use crate::reader::{StoreReader, StoredBatch, StoredDelivery, Subscription};
 
 /// The duplicates that the end covers while it does not cover their originals.
-pub(super) struct LateCopies {
+pub(in crate::reader) struct LateCopies {
     /// What the node had delivered before the search, and the horizons at that time.
     delivered: Cursor,
     horizons: CopyHorizons,
@@ -26,7 +26,7 @@ pub(super) struct LateCopies {
 }
 
 /// What the next delivery of the local order needs before it is shown.
-pub(super) enum Precondition {
+pub(in crate::reader) enum Precondition {
     None,
     /// A passed message may have an unknown late copy.
     Copies(SearchStep),
@@ -35,7 +35,7 @@ pub(super) enum Precondition {
 }
 
 /// The next step towards knowing the late copies on one chain.
-pub(super) enum SearchStep {
+pub(in crate::reader) enum SearchStep {
     /// The chain of this entry of the end may still send one.
     AwaitDelivery(MessageId),
     /// [`CopyHorizons::load_horizon`]
@@ -65,7 +65,7 @@ impl RequiredNumbers {
 
 impl Subscription {
     /// For the next delivery of the local order, which is of `chain`. Reads nothing from the disk.
-    pub(super) fn find_precondition(&self, chain: NodeId) -> Precondition {
+    pub(in crate::reader) fn find_precondition(&self, chain: NodeId) -> Precondition {
         let committee = &self.reader.store.committee;
         let Some(end) = self.end.as_ref().filter(|_| committee.has_legacy_history()) else {
             return Precondition::None;
@@ -88,7 +88,7 @@ impl Subscription {
     }
 
     /// Batches are shown ahead only once every message within the reorder limit has all its copies.
-    pub(super) fn find_reorder_step(&self) -> Option<SearchStep> {
+    pub(in crate::reader) fn find_reorder_step(&self) -> Option<SearchStep> {
         (self.get_end().entries().filter(|&id| !self.cursor.covers(id)))
             .find_map(|id| self.find_search_step(id, &self.reorder_limit, |_| true))
     }
@@ -120,7 +120,7 @@ impl Subscription {
         }
     }
 
-    pub(super) fn load_late_copies(&mut self) -> Result<()> {
+    pub(in crate::reader) fn load_late_copies(&mut self) -> Result<()> {
         let (reader, end) = (&self.reader, self.get_end());
         let (delivered, mut runs) = (reader.get_delivered_cursor(), Vec::new());
         let mut add_runs = |delivery: &Delivery| {
@@ -142,7 +142,7 @@ impl Subscription {
 
     /// Visits the deliveries that may link a message within `position` to one beyond it, in every
     /// source of the unread messages. After a disk loss, each source has its own order of two copies.
-    pub(super) fn visit_all_links(
+    pub(in crate::reader) fn visit_all_links(
         &self,
         position: &Cursor,
         mut visit: impl FnMut(&Delivery),
@@ -158,13 +158,13 @@ impl Subscription {
     }
 
     /// Whether the lookup of an unread message may return an archived delivery.
-    pub(super) fn may_read_archive(&self) -> bool {
+    pub(in crate::reader) fn may_read_archive(&self) -> bool {
         self.reader.store.archive.get().is_some()
             && !self.cursor.includes(&self.reader.get_floor_cursor())
     }
 
     /// The next delivery of any chain that is within the reorder limit and not blocked.
-    pub(super) fn find_unblocked<'a>(
+    pub(in crate::reader) fn find_unblocked<'a>(
         &self,
         reader: &'a StoreReader,
     ) -> Result<Option<(StoredDelivery<'a>, StoredBatch)>> {
@@ -180,7 +180,7 @@ impl Subscription {
 
     /// Every next delivery within the limit is blocked, by delivered messages alone. Showing a batch
     /// blocks no other, so this fails only if no order exists.
-    pub(super) fn extend_reorder_limit(&mut self) -> Result<()> {
+    pub(in crate::reader) fn extend_reorder_limit(&mut self) -> Result<()> {
         let delivered = self.reader.get_delivered_cursor();
         if !self.list_next_ids().any(|id| delivered.covers(id) && !self.reorder_limit.covers(id)) {
             return Err(StorageError::CyclicEnd);
@@ -197,7 +197,7 @@ impl Subscription {
 
     /// Whether `batch`, the next of its chain, depends on a message that is still to be shown.
     /// `is_ahead` says that the local order has such messages before it.
-    pub(super) fn is_blocked(
+    pub(in crate::reader) fn is_blocked(
         &self,
         delivery: &Delivery,
         batch: &StoredBatch,
@@ -362,7 +362,7 @@ impl Subscription {
         visible.map(|it| it.start.max(start)..it.end.min(end)).filter(|it| !it.is_empty()).collect()
     }
 
-    pub(super) fn get_end(&self) -> &Cursor {
+    pub(in crate::reader) fn get_end(&self) -> &Cursor {
         self.end.as_ref().expect("only a subscription with an end has a precondition")
     }
 
@@ -398,7 +398,7 @@ impl Subscription {
 }
 
 /// `ranges` are ascending and disjoint.
-pub(super) fn contains_index(ranges: &[Range<usize>], index: usize) -> bool {
+pub(in crate::reader) fn contains_index(ranges: &[Range<usize>], index: usize) -> bool {
     let skipped_count = ranges.partition_point(|range| range.end <= index);
     ranges.get(skipped_count).is_some_and(|range| range.contains(&index))
 }

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 
 use rivenhall_protocol::{Cursor, Height, MessageId, NodeId, Sequence, SignedHeader};
 
-use super::StoreReader;
 use crate::error::{Result, ignore_lost};
+use crate::reader::StoreReader;
 use crate::summary::ChainProgress;
 
 /// A chain's last delivered height and last confirmed sequence.
@@ -14,19 +14,23 @@ type ChainVersion = (Height, Sequence);
 
 /// By chain, the siblings' messages of which every copy on that chain is delivered and confirmed.
 #[derive(Clone, Default)]
-pub(super) struct CopyHorizons(BTreeMap<NodeId, (ChainVersion, Cursor)>);
+pub(in crate::reader) struct CopyHorizons(BTreeMap<NodeId, (ChainVersion, Cursor)>);
 
 impl CopyHorizons {
-    pub(super) fn covers(&self, chain: NodeId, id: MessageId) -> bool {
+    pub(in crate::reader) fn covers(&self, chain: NodeId, id: MessageId) -> bool {
         id.sequence <= self.0.get(&chain).map_or(Sequence(0), |(_, horizon)| horizon.get(id.sender))
     }
 
     /// Reads nothing from the disk.
-    pub(super) fn is_current(&self, chain: NodeId, reader: &StoreReader) -> bool {
+    pub(in crate::reader) fn is_current(&self, chain: NodeId, reader: &StoreReader) -> bool {
         self.0.get(&chain).is_some_and(|(version, _)| *version == get_version(chain, reader))
     }
 
-    pub(super) fn load_horizon(&mut self, chain: NodeId, reader: &StoreReader) -> Result<()> {
+    pub(in crate::reader) fn load_horizon(
+        &mut self,
+        chain: NodeId,
+        reader: &StoreReader,
+    ) -> Result<()> {
         let version = get_version(chain, reader);
         // The chain's next batch replaces a lost header.
         let horizon = ignore_lost(read_horizon(chain, version, reader))?.unwrap_or_default();
@@ -43,7 +47,7 @@ fn get_version(chain: NodeId, reader: &StoreReader) -> ChainVersion {
 }
 
 /// Whether `chain` can have no copy beyond [`StoreReader::get_delivered_cursor`].
-pub(super) fn has_confirmed_cut(chain: NodeId, reader: &StoreReader) -> Result<bool> {
+pub(in crate::reader) fn has_confirmed_cut(chain: NodeId, reader: &StoreReader) -> Result<bool> {
     if !reader.store.committee.has_legacy_history() {
         return Ok(true);
     }
