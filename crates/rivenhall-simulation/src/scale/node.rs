@@ -13,6 +13,7 @@ use crate::random::Random;
 
 const SYNC_US: u64 = 2000;
 const MAINTENANCE_US: u64 = 50_000;
+const MEAN_PAUSE_US: f64 = 25_000.0;
 const RETRY_DELAY_US: u64 = 200_000;
 const INPUT_QUEUE_LENGTH: usize = 1024;
 const MAX_GROUP_LENGTH: usize = 256;
@@ -86,6 +87,7 @@ pub(super) struct Node {
     is_engine_queued: bool,
     core_count: f64,
     speed: f64,
+    paused_until_us: u64,
     timeout_us: u64,
     polled_at_us: u64,
     commit: Option<Commit>,
@@ -144,6 +146,7 @@ impl Node {
             blocked_readers: VecDeque::new(),
             is_engine_queued: false,
             core_count: 1.0,
+            paused_until_us: 0,
             timeout_us: 0,
             polled_at_us: 0,
             commit: None,
@@ -185,7 +188,12 @@ impl Node {
             Role::Slow if is_fault_active => run.slow_cores,
             _ => run.cores * self.speed,
         };
-        if self.core_count == 0.0 {
+        let pause_rate = run.pause_rate * if self.index % 10 == 5 { 10.0 } else { 1.0 };
+        if pause_rate > 0.0 && self.random.random_bool(pause_rate * TICK_US as f64 / 1e6) {
+            let duration_us = MEAN_PAUSE_US * draw_wait(&mut self.random);
+            self.paused_until_us = self.paused_until_us.max(tick_us + duration_us as u64);
+        }
+        if self.core_count == 0.0 || tick_us < self.paused_until_us {
             return;
         }
         self.now_us = self.now_us.max(tick_us as f64);
