@@ -8,9 +8,9 @@ use crate::types::header::Header;
 use crate::types::ids::{Height, Incarnation, NodeId};
 
 const STRIPE_COUNT: u8 = 8;
-/// A striped batch takes one more hop inside its sender's region. At 10 ms intervals, a chain below
-/// this size adds at most 1.6 MB/s to each of its sender's links.
-pub(crate) const MIN_STRIPED_BYTES: usize = 16 << 10;
+/// A striped batch takes one more hop inside its sender's region. At 30 ms intervals, a chain below
+/// this size adds at most 2.2 MB/s to each of its sender's links.
+pub(crate) const MIN_STRIPED_BYTES: usize = 64 << 10;
 
 /// Orders the acks of one signer.
 pub type AckVersion = (Incarnation, u64);

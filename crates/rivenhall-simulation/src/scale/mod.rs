@@ -89,6 +89,9 @@ pub struct ScaleRun {
     pub burst_factor: f64,
     #[arg(long, default_value_t = 0)]
     pub slow_count: usize,
+    /// Makes node 0 one of the slow nodes
+    #[arg(long)]
+    pub slow_hot_node: bool,
     /// Makes all nodes of the region with this index slow
     #[arg(long)]
     pub slow_region: Option<usize>,
@@ -189,6 +192,7 @@ impl ScaleRun {
         );
         let mut order = Vec::from_iter(indexes.filter(|&index| !is_slow(index)));
         order.shuffle(&mut Random::seed_from_u64(self.seed));
+        order.sort_by_key(|&index| !(self.slow_hot_node && index == 0));
         order.drain(..self.slow_count).for_each(|index| roles[index] = Role::Slow);
         if let Some(node) = self.eclipsed_node {
             let is_local = |peer| peer % regions.count() == node % regions.count();

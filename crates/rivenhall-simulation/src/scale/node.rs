@@ -88,6 +88,8 @@ pub(super) struct Node {
     core_count: f64,
     speed: f64,
     paused_until_us: u64,
+    /// Separate, so that two versions of the protocol meet the same pauses.
+    pause_random: Random,
     timeout_us: u64,
     polled_at_us: u64,
     commit: Option<Commit>,
@@ -147,6 +149,7 @@ impl Node {
             is_engine_queued: false,
             core_count: 1.0,
             paused_until_us: 0,
+            pause_random: Random::seed_from_u64(!(run.seed << 16 | index as u64)),
             timeout_us: 0,
             polled_at_us: 0,
             commit: None,
@@ -189,8 +192,8 @@ impl Node {
             _ => run.cores * self.speed,
         };
         let pause_rate = run.pause_rate * if self.index % 10 == 5 { 10.0 } else { 1.0 };
-        if pause_rate > 0.0 && self.random.random_bool(pause_rate * TICK_US as f64 / 1e6) {
-            let duration_us = MEAN_PAUSE_US * draw_wait(&mut self.random);
+        if pause_rate > 0.0 && self.pause_random.random_bool(pause_rate * TICK_US as f64 / 1e6) {
+            let duration_us = MEAN_PAUSE_US * draw_wait(&mut self.pause_random);
             self.paused_until_us = self.paused_until_us.max(tick_us + duration_us as u64);
         }
         if self.core_count == 0.0 || tick_us < self.paused_until_us {

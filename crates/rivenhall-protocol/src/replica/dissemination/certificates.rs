@@ -102,13 +102,13 @@ impl CertificateFetcher {
             return;
         }
         // R3: only what `f + 1` peers claim sets a target.
-        let known_height =
-            if backlog.is_behind { height } else { backlog.get_known_height(chain_id) };
+        let is_lagging = backlog.is_behind || peers.is_congested();
+        let known_height = if is_lagging { height } else { backlog.get_known_height(chain_id) };
         let target = known_height.max(height.next());
         let opened_at = gap.get_or_insert(Gap { target, opened_at: now }).opened_at;
         let delay = timing.stall_timeout
             + peers.input_delay()
-            + timing.lagging_ack_interval * u32::from(backlog.is_behind)
+            + timing.lagging_ack_interval * u32::from(is_lagging)
             + REQUEST_TIMEOUT / 2 * u32::from(is_awaiting_batches(chain_id, view));
         let is_awaited = |&(peer, _, sent_at): &(NodeId, Fetch, Duration)| {
             let timeout =

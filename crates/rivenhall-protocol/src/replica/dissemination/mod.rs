@@ -237,7 +237,8 @@ impl Disseminator {
             // A neighbor announces what it has, unless it is the signer and has pushed it to an exit.
             Arrival::Repair { .. } if overlay.is_announcing(peer) && peer != feed.signer => {}
             Arrival::Repair { .. }
-                if !is_new
+                if view.peers[peer].load != NodeLoad::Normal
+                    || !is_new
                     || view.now + CONGESTION_HOLD_DURATION
                         < self.congested_until + view.timing.max_live_lag
                     || !self.batch_puller.has_budget() => {}

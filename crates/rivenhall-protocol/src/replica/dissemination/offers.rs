@@ -11,6 +11,7 @@ use super::overlay::Overlay;
 use crate::replica::timing::MAX_ROUND_TRIP;
 use crate::replica::view::View;
 use crate::types::ids::{Height, NodeId};
+use crate::wire::link::NodeLoad;
 
 /// The claims of the peers that are no links are sampled in turn, each once in this many rounds. So
 /// liars that occupy all links of a node only delay it.
@@ -29,8 +30,8 @@ type Sample = (Duration, Vec<(NodeId, NodeId, Height)>);
 #[derive(Clone, Debug, Default)]
 pub(super) struct Offers {
     pub(super) chains: BTreeMap<NodeId, ChainOffers>,
-    /// Those that are due first and those that wait a round trip longer, each oldest first.
-    samples: [VecDeque<Sample>; 2],
+    /// By the delay until they are due, each oldest first.
+    samples: [VecDeque<Sample>; 3],
     round_index: usize,
 }
 
@@ -74,16 +75,23 @@ impl Offers {
             peer.index() % ROUNDS_PER_ROTATION == self.round_index || links.contains(peer)
         };
         let peers = Vec::from_iter(view.peers.connected_ids().filter(is_sampled));
-        let mut samples = [Vec::new(), Vec::new()];
+        let mut samples = [const { Vec::new() }; 3];
         for chain in view.state.committee().node_ids().filter(|&it| !view.state.has_every_batch(it))
         {
             let stored_height = view.state.get_chain(chain).stored_height();
             let claims = peers.iter().map(|&peer| (chain, peer, get_claim(chain, peer, view)));
             for claim @ (_, peer, _) in claims.filter(|claim| claim.2 > stored_height) {
-                // A gap is usually the whole region's, and a few copies across regions repair it.
-                let is_prompt = links.contains(&peer)
-                    && (overlay.topology.is_local(peer) || overlay.is_first_repairer(chain));
-                samples[usize::from(!is_prompt)].push(claim);
+                let (is_link, is_local) = (links.contains(&peer), overlay.topology.is_local(peer));
+                let is_timely =
+                    is_link && (peer != chain || view.peers[peer].load == NodeLoad::Normal);
+                let index = match is_timely {
+                    // A gap is usually the whole region's, and a few copies across regions repair it.
+                    true if is_local || overlay.is_first_repairer(chain) => 0,
+                    // A starved signer's ack overtakes its batches, and each request would delay them more.
+                    false if peer == chain && !is_local => 2,
+                    _ => 1,
+                };
+                samples[index].push(claim);
             }
         }
         for (queue, sample) in self.samples.iter_mut().zip(samples) {
@@ -97,7 +105,11 @@ impl Offers {
         let delay = view.timing.repair_delay
             + view.peers.input_delay()
             + MAX_ROUND_TRIP * u32::from(view.peers.is_congested());
-        for (samples, delay) in self.samples.iter_mut().zip([delay, delay + MAX_ROUND_TRIP]) {
+        for (samples, delay) in self.samples.iter_mut().zip([
+            delay,
+            delay + MAX_ROUND_TRIP,
+            delay + view.timing.max_live_lag,
+        ]) {
             // No push is on its way to a node that is behind.
             let delay = delay * u32::from(!is_behind);
             while let Some((_, sample)) = samples.pop_front_if(|it| view.now >= it.0 + delay) {

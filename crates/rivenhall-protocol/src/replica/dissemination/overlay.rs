@@ -73,7 +73,7 @@ impl Overlay {
 
     /// The exits of `feed` in the order of preference: its signer and that node's neighbors. Each
     /// stripe starts at another, so that a busy sender transmits each batch once.
-    pub(super) fn list_exits(&self, feed: Feed) -> impl Iterator<Item = NodeId> {
+    pub(super) fn list_exits(&self, feed: Feed) -> impl Iterator<Item = NodeId> + Clone {
         let (region_index, rank) = self.topology.get_location(feed.signer);
         let (region, offsets) =
             (&self.topology.regions()[region_index], &self.offsets[region_index]);

@@ -172,11 +172,13 @@ impl<'a> PullPlanner<'a> {
         // R3: an unproven claim must not use up the credit.
         let known_count = backlog.get_known_height(chain).count_above(first).min(max_count);
         let is_bulk = first <= backlog.get_known_height(chain)
-            && (backlog.is_behind || 2 * known_count >= max_count);
+            && (backlog.is_behind || view.peers.is_congested() || 2 * known_count >= max_count);
         let (subject, candidates) = (Subject::Batches(chain, first), self.list_candidates(first));
         let credit_bytes = body_bytes * usize::from(is_bulk);
         let peer = scheduler.select_peer(subject, credit_bytes, candidates, view)?;
-        let count = heights.take_while(|&it| self.list_candidates(it).any(|it| it == peer)).count();
+        let last =
+            heights.take_while(|&it| self.list_candidates(it).any(|it| it == peer)).last()?;
+        let count = last.count_above(first) + 1;
 
         // R1: a request may have failed because the peer's batches extend another branch. If this node
         // has not acked its own, the peer cannot notice. Not every request probes for that, because the
@@ -196,7 +198,7 @@ impl<'a> PullPlanner<'a> {
         };
         let pull = Pull {
             peer,
-            fetch: Fetch::new(FetchKind::Batches, chain, first_requested, first + (count - 1)),
+            fetch: Fetch::new(FetchKind::Batches, chain, first_requested, last),
             first_needed: first,
             cause,
             class: match self.classes[&peer] {

@@ -139,7 +139,10 @@ impl Pusher {
         view: View,
     ) {
         for &(_, peer) in self.subscribers.range((feed, NodeId(0))..=(feed, NodeId(u16::MAX))) {
-            if !receivers.pushed.contains(&peer) && links.can_push(peer, view) {
+            if !receivers.pushed.contains(&peer)
+                && (feed.lane == Lane::Acks || links.get_own_load() == NodeLoad::Normal)
+                && links.can_push(peer, view)
+            {
                 receivers.announced.retain(|&it| it != peer);
                 receivers.pushed.push(peer);
             }
@@ -157,8 +160,12 @@ impl Pusher {
     ) {
         let (feed, mut receivers) = (item.get_feed(), Receivers::default());
         let is_striped = matches!(feed.lane, Lane::Stripe(_)) && overlay.topology.has_relays();
-        let exit =
-            is_striped.then(|| select_relay(overlay.list_exits(feed), links, view)).flatten();
+        // A congested signer's own output delays its echoes, and as the exit it would send 14 times as much.
+        let is_normal = links.get_own_load() == NodeLoad::Normal;
+        let mut exits =
+            overlay.list_exits(feed).filter(|&it| is_striped && (is_normal || it != feed.signer));
+        let exit = select_relay(exits.clone(), links, view)
+            .or_else(|| exits.find(|&it| links.can_push(it, view)));
         if let Some(exit) = exit.filter(|&exit| exit != feed.signer) {
             receivers.pushed.push(exit);
         } else if feed.lane == Lane::Acks && !overlay.topology.has_relays() {

@@ -16,12 +16,19 @@ use crate::wire::link::{Feed, Lane};
 
 /// This many consecutive items that arrive twice end a subscription.
 const MAX_DUPLICATE_COUNT: usize = 3;
-/// A path whose failures are less than this apart has a fault that lasts.
-const FAULT_TIMEOUT: Duration = Duration::from_secs(30);
+/// A path whose failures are less than this apart has one fault.
+const FAULT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Within this time, an honest relay that has paused or is slow recovers or loses its credit.
+const MIN_FAULT_DURATION: Duration = Duration::from_millis(500);
+const MAX_HOLD_DURATION: Duration = Duration::from_secs(30);
+
+/// The first exit of some feeds, and whether they carry acks.
+type Path = (NodeId, bool);
 
 #[derive(Clone, Debug)]
 struct Subscription {
     peer: NodeId,
+    path: Path,
     /// Until its pushes can have started, repairs continue.
     established_at: Duration,
     /// Duplicates do not end it before this time.
@@ -34,8 +41,8 @@ struct Subscription {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Subscriptions {
     feeds: BTreeMap<Feed, Subscription>,
-    /// By first exit and by whether they carry acks, from the first to the last failure of a fault.
-    faults: BTreeMap<(NodeId, bool), Range<Duration>>,
+    /// From the first to the last failure of a fault, or to the end of its last subscription.
+    faults: BTreeMap<Path, Range<Duration>>,
 }
 
 impl Subscriptions {
@@ -62,12 +69,18 @@ impl Subscriptions {
         view: View,
     ) {
         let path = (overlay.get_first_exit(feed), feed.lane == Lane::Acks);
-        let previous = self.faults.remove(&path).filter(|it| view.now < it.end + FAULT_TIMEOUT);
+        let previous = self
+            .faults
+            .remove(&path)
+            .filter(|it| view.now < it.end + FAULT_TIMEOUT || self.feeds.contains_key(&feed));
         let started_at = previous.map_or(view.now, |fault| fault.start);
         self.faults.insert(path, started_at..view.now);
+        if view.now < started_at + MIN_FAULT_DURATION {
+            return;
+        }
         // A liar that forwards only while it is bypassed causes ever fewer repairs.
-        let held_until = view.now + (4 * (view.now - started_at)).min(FAULT_TIMEOUT * 3 / 4);
-        self.subscribe_feed(peer, feed, held_until, links, view);
+        let held_until = view.now + (4 * (view.now - started_at)).min(MAX_HOLD_DURATION);
+        self.subscribe_feed(peer, feed, (path, held_until), links, view);
         if feed.lane == Lane::Acks {
             return;
         }
@@ -80,7 +93,7 @@ impl Subscriptions {
                 && peer != view.state.node()
                 && view.peers[peer].is_connected
             {
-                self.subscribe_feed(peer, other, held_until, links, view);
+                self.subscribe_feed(peer, other, (path, held_until), links, view);
             }
         }
     }
@@ -89,7 +102,7 @@ impl Subscriptions {
         &mut self,
         peer: NodeId,
         feed: Feed,
-        held_until: Duration,
+        (path, held_until): (Path, Duration),
         links: &mut Links,
         view: View,
     ) {
@@ -98,7 +111,14 @@ impl Subscriptions {
         let (established_at, single_items) = (view.now + delay, VecDeque::new());
         self.feeds.insert(
             feed,
-            Subscription { peer, established_at, held_until, single_items, duplicate_count: 0 },
+            Subscription {
+                peer,
+                path,
+                established_at,
+                held_until,
+                single_items,
+                duplicate_count: 0,
+            },
         );
         links.schedule_tick(peer, view).subscriptions.insert(feed, true);
     }
@@ -121,6 +141,7 @@ impl Subscriptions {
         if subscription.duplicate_count >= MAX_DUPLICATE_COUNT
             && view.now >= subscription.held_until
         {
+            self.faults.entry(subscription.path).and_modify(|fault| fault.end = view.now);
             self.cancel_subscription(feed, links, view);
         }
     }

@@ -21,6 +21,10 @@ use crate::types::ids::NodeId;
 use crate::wire::link::NodeLoad;
 
 const CHECKS_PER_STALL_TIMEOUT: u32 = 3;
+/// What remains of a measurement at the next check.
+const DECAY_FACTOR: f64 = 0.9;
+/// Four consecutive checks reach it.
+const MIN_CONGESTED_RATIO: f64 = 0.3;
 /// Checks continue for this long after the last new message, so that congestion ends.
 const IDLE_DELAY: Duration = Duration::from_secs(3);
 
@@ -48,6 +52,8 @@ pub(super) struct Peers {
     input_delay_meter: InputDelayMeter,
     stall_timeout: Duration,
     input_delay: Duration,
+    /// The recent part of the checks that found a queue.
+    queued_ratio: f64,
     next_check_at: Duration,
     last_activity_at: Duration,
 }
@@ -62,6 +68,7 @@ impl Peers {
             input_delay_meter: InputDelayMeter::new(committee.size(), committee.limits()),
             stall_timeout: MAX_JITTER,
             input_delay: Duration::ZERO,
+            queued_ratio: 0.0,
             next_check_at: Duration::ZERO,
             last_activity_at: Duration::ZERO,
         }
@@ -91,8 +98,9 @@ impl Peers {
         self.input_delay
     }
 
+    /// Whether the queue stands. One that a short pause has left drains before any peer could react.
     pub(super) fn is_congested(&self) -> bool {
-        !self.input_delay.is_zero()
+        self.queued_ratio >= MIN_CONGESTED_RATIO
     }
 
     /// Whether the acks of `peer` have stopped or fallen behind.
@@ -166,8 +174,10 @@ impl Peers {
         let lateness = now - self.get_timeout().filter(|time| !time.is_zero()).unwrap_or(now);
         self.next_check_at = now + self.stall_timeout / CHECKS_PER_STALL_TIMEOUT;
         // Connections are read in turn, so one sample often misses a queue.
-        let decayed = self.input_delay.min(MAX_ROUND_TRIP).mul_f64(0.9);
+        let decayed = self.input_delay.min(MAX_ROUND_TRIP).mul_f64(DECAY_FACTOR);
         let measured = self.input_delay_meter.measure_delay(now, timing.round);
+        let is_queued = f64::from(!measured.is_zero() || outbox.is_backlogged());
+        self.queued_ratio = is_queued + (self.queued_ratio - is_queued) * DECAY_FACTOR;
         self.input_delay = measured.max(decayed * u32::from(decayed >= MAX_JITTER));
         // A node that was paused, or whose disk is backlogged, has not read its connections.
         if lateness > self.stall_timeout || outbox.is_backlogged() {

@@ -38,7 +38,7 @@ const TARGET_BATCH_BYTES: usize = 256 << 10;
 /// R6: a hot sender splits an interval's messages into batches for several stripes, so that no
 /// connection carries a burst. At 10 ms intervals, four fill half of the default window in 320 ms.
 const MAX_SPLIT_COUNT: usize = 4;
-const MIN_SPLIT_BYTES: usize = 3 * MIN_STRIPED_BYTES;
+const MIN_SPLIT_BYTES: usize = MIN_STRIPED_BYTES * 5 / 4;
 
 #[derive(Clone, Copy, Debug)]
 struct Turn {
