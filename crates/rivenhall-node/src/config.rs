@@ -156,15 +156,20 @@ impl Default for StorageConfig {
 impl StorageConfig {
     pub(crate) fn to_options(&self, committee: &Committee) -> Result<StoreOptions> {
         let (limits, node_count) = (committee.limits(), committee.size());
-        let (min_bytes, reason) = std::cmp::max(
-            (
-                committee.get_min_disk_budget_bytes(),
-                "two quorums of acks, or twice limits.max_batch_bytes",
-            ),
-            (limits.get_min_range_budget_bytes(node_count), "eight ranges of limits.range_bytes"),
-        );
+        let (min_bytes, reason) = (
+            committee.get_min_disk_budget_bytes(),
+            "two quorums of acks, or twice limits.max_batch_bytes for each node",
+        )
+            .max((
+                limits.get_min_range_budget_bytes(node_count),
+                "eight ranges of limits.range_bytes for each node",
+            ))
+            .max((
+                committee.get_min_quota_budget_bytes(),
+                "eight times the names of limits.name_quotas",
+            ));
         if let Some(budget) = self.disk_budget.filter(|budget| budget.as_u64() < min_bytes) {
-            let rule = format!("expected at least {}: {reason} for each node", ByteSize(min_bytes));
+            let rule = format!("expected at least {}: {reason}", ByteSize(min_bytes));
             return Err(InvalidInput::new("storage.disk_budget", budget, rule).into());
         }
         Ok(StoreOptions {
@@ -202,6 +207,10 @@ pub struct ProtocolConfig {
     /// raises p99; turn it on if those bytes matter more (`journal/packet-loss.md`).
     #[serde(alias = "disable_detours")]
     pub disable_parity: bool,
+    /// Sends every batch across regions twice, which cut the simulated p99 beside three starved machines
+    /// from 652 to 474 ms. It is off because 14 instead of 8 times the payload crosses regions; turn it
+    /// on where machines are often starved and those bytes are cheap (`journal/paths-and-parity.md`).
+    pub second_path: bool,
     /// Set by `node run --rejoin` alone, so that it cannot be forgotten in a file.
     #[serde(skip)]
     pub is_rejoining: bool,
@@ -216,6 +225,7 @@ impl Default for ProtocolConfig {
             guaranteed_rate: ByteSize(Settings::default().guaranteed_bytes_per_second),
             receive_directly: false,
             disable_parity: false,
+            second_path: false,
             is_rejoining: false,
         }
     }
@@ -233,6 +243,7 @@ impl ProtocolConfig {
             unnamed_producer_lifetime,
             is_rejoining,
             guaranteed_bytes_per_second: self.guaranteed_rate.0,
+            has_second_path: self.second_path,
             regions: if self.receive_directly { Vec::new() } else { regions },
             ..Settings::default()
         }

@@ -123,6 +123,7 @@ impl Config {
             let region_count = random.random_range(2..=4_u8);
             let draw_region = |_| random.random_range(..region_count).to_string();
             config.settings.regions = (0..node_count).map(draw_region).collect();
+            config.settings.has_second_path = random.random_bool(0.25);
         }
         config.scale_file_sizes();
         config
@@ -147,6 +148,8 @@ impl Config {
         if self.faulty_nodes.is_empty() || self.nodes_per_firm == 1 {
             // A chain's share exceeds the number of named producers, which never expire.
             self.limits.max_producers = 9 * self.node_count;
+            // The clients have at most 6 names, and the progress check adds one per node.
+            self.limits.name_quotas = [("firm-0".into(), 6 + self.nodes_per_firm as u64)].into();
         }
     }
 

@@ -140,7 +140,7 @@ impl Replica {
             timing: TimingConfig::new(pacer.sustained_interval(), committee),
             pacer,
             acker: Acker::default(),
-            disseminator: Disseminator::new(topology),
+            disseminator: Disseminator::new(topology, settings.has_second_path),
             recovery: Recovery::new(nonce, &state),
             takeovers: Takeovers::new(nonce, &state),
             retention: Retention::default(),
@@ -369,6 +369,26 @@ impl Replica {
     /// C1: reports that a client waits for [`Freshness::verified_at`] to reach the current time.
     pub fn request_probe(&mut self) {
         self.freshness.prober.is_requested = true;
+    }
+
+    /// O3: prepares a stop. The node transfers its tokens to a connected sibling, if it has one, and
+    /// then refuses new messages. The driver should run it while [`Self::is_draining`] holds.
+    pub fn start_drain(&mut self) {
+        let Self { peers, state, .. } = &*self;
+        let is_usable = |&sibling: &NodeId| {
+            let chain = state.get_chain(sibling);
+            peers[sibling].is_connected && chain.evidence.is_none() && !chain.is_handed_over()
+        };
+        let recipient = state.committee().list_siblings(state.node()).find(is_usable);
+        if let Some(recipient) = recipient
+            && state.find_missing_cut(state.node()).is_none()
+        {
+            self.batcher.start_drain(recipient);
+        }
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.batcher.is_draining(&self.state)
     }
 
     /// Counts a frame from `peer` that [`PeerMessage::decode`] rejected.
