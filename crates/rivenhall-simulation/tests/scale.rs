@@ -36,7 +36,7 @@ fn second_path_sends_each_batch_to_each_other_region_twice() {
     let report = simulate("--nodes 16 --rate 2000 --seconds 2 --second-path");
     let kinds = [TrafficKind::Batch, TrafficKind::DuplicateBatch];
     let ratio: f64 = kinds.map(|kind| report.samples[1].remote_ratios[kind as usize]).iter().sum();
-    assert!((12.0..15.0).contains(&ratio), "{report}");
+    assert!((13.0..16.0).contains(&ratio), "{report}");
 }
 
 #[test]

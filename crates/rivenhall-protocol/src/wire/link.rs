@@ -8,9 +8,12 @@ use crate::types::header::Header;
 use crate::types::ids::{Height, Incarnation, NodeId};
 
 const STRIPE_COUNT: u8 = 8;
-/// A striped batch takes one more hop inside its sender's region. At 30 ms intervals, a chain below
-/// this size adds at most 2.2 MB/s to each of its sender's links.
-pub(crate) const MIN_STRIPED_BYTES: usize = 64 << 10;
+
+/// A striped batch takes one more hop inside its sender's region. The interval between batches grows
+/// with `chain_count`, so a chain below this size adds at most about 2 MB/s to each of its sender's links.
+pub(crate) fn get_min_striped_bytes(chain_count: usize) -> usize {
+    chain_count.clamp(16, 64) << 10
+}
 
 /// Orders the acks of one signer.
 pub type AckVersion = (Incarnation, u64);
@@ -38,7 +41,9 @@ pub struct Feed {
 
 impl Feed {
     pub fn from_header(header: &Header) -> Self {
-        let lane = if (header.body_bytes as usize) < MIN_STRIPED_BYTES {
+        let lane = if (header.body_bytes as usize)
+            < get_min_striped_bytes(header.dependencies.chain_count())
+        {
             Lane::SmallBatches
         } else {
             Lane::Stripe((header.height.0 % u64::from(STRIPE_COUNT)) as u8)

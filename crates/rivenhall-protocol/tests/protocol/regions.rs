@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::harness::*;
 
 const PUBLISH_INTERVAL: Duration = Duration::from_millis(50);
-const STRIPED_BYTES: usize = 70_000;
+const STRIPED_BYTES: usize = 20_000;
 
 /// A source and a destination.
 type Link = (usize, usize);
@@ -320,7 +320,7 @@ fn r6_node_whose_links_are_all_faulty_delivers_through_the_rotating_link() {
 fn r6_hot_sender_splits_its_messages_only_if_there_are_relays() {
     let payload = "x".repeat(2048);
     let messages = Vec::from_iter((1..=100).map(|number| create_message("p", number, &payload)));
-    for (settings, expected_count) in [(create_settings(), 2), (Settings::default(), 1)] {
+    for (settings, expected_count) in [(create_settings(), 4), (Settings::default(), 1)] {
         let node = &mut Node::with_settings(&Fixture::with_firms(6, 1), 0, settings);
         node.run_for(SECOND);
         node.queue_messages(1, &messages, Cursor::default());

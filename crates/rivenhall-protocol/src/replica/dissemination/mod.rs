@@ -233,7 +233,9 @@ impl Disseminator {
         let is_unrequested = matches!(arrival, Arrival::Push)
             && (is_first_exit || subscriptions.get_peer(feed) != Some(peer));
         match arrival {
-            Arrival::Push | Arrival::Pull => subscriptions.handle_item(item, is_new, links, view),
+            Arrival::Push | Arrival::Pull => {
+                subscriptions.handle_item((item, peer, is_new), links, view)
+            }
             // A neighbor announces what it has, unless it is the signer and has pushed it to an exit.
             Arrival::Repair { .. } if overlay.is_announcing(peer) && peer != feed.signer => {}
             Arrival::Repair { .. }

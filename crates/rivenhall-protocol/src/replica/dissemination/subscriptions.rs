@@ -14,12 +14,10 @@ use crate::replica::view::View;
 use crate::types::ids::NodeId;
 use crate::wire::link::{Feed, Lane};
 
-/// This many consecutive items that arrive twice end a subscription.
+/// This many consecutive items that come in time from another peer end a subscription.
 const MAX_DUPLICATE_COUNT: usize = 3;
 /// A path whose failures are less than this apart has one fault.
 const FAULT_TIMEOUT: Duration = Duration::from_secs(2);
-/// Within this time, an honest relay that has paused or is slow recovers or loses its credit.
-const MIN_FAULT_DURATION: Duration = Duration::from_millis(500);
 const MAX_HOLD_DURATION: Duration = Duration::from_secs(30);
 
 /// The first exit of some feeds, and whether they carry acks.
@@ -75,9 +73,6 @@ impl Subscriptions {
             .filter(|it| view.now < it.end + FAULT_TIMEOUT || self.feeds.contains_key(&feed));
         let started_at = previous.map_or(view.now, |fault| fault.start);
         self.faults.insert(path, started_at..view.now);
-        if view.now < started_at + MIN_FAULT_DURATION {
-            return;
-        }
         // A liar that forwards only while it is bypassed causes ever fewer repairs.
         let held_until = view.now + (4 * (view.now - started_at)).min(MAX_HOLD_DURATION);
         self.subscribe_feed(peer, feed, (path, held_until), links, view);
@@ -124,7 +119,12 @@ impl Subscriptions {
     }
 
     /// Takes every item that this node has not pulled after a claim.
-    pub(super) fn handle_item(&mut self, item: Item, is_new: bool, links: &mut Links, view: View) {
+    pub(super) fn handle_item(
+        &mut self,
+        (item, peer, is_new): (Item, NodeId, bool),
+        links: &mut Links,
+        view: View,
+    ) {
         let (feed, number) = (item.get_feed(), item.get_number());
         let Some(subscription) = self.feeds.get_mut(&feed) else { return };
         let items = &mut subscription.single_items;
@@ -132,7 +132,9 @@ impl Subscriptions {
         while items.pop_front_if(|it| view.now > it.1 + view.timing.repair_delay).is_some() {
             subscription.duplicate_count = 0;
         }
-        if is_new {
+        if is_new && peer != subscription.peer {
+            subscription.duplicate_count += 1;
+        } else if is_new {
             items.push_back((number, view.now));
         } else if let Some(index) = items.iter().position(|it| it.0 == number) {
             items.drain(..=index);

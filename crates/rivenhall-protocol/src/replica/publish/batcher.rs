@@ -23,7 +23,7 @@ use crate::types::names::ProducerName;
 use crate::types::output::{ClientId, Output, Receipt, RefusalReason, SessionEvent, SessionId};
 use crate::types::submission::Submission;
 use crate::types::token::{Token, TokenChanges};
-use crate::wire::link::MIN_STRIPED_BYTES;
+use crate::wire::link::get_min_striped_bytes;
 
 /// O9: how long a new expiry time waits for a message, before an empty batch carries it.
 const EMPTY_BATCH_DELAY: Duration = Duration::from_secs(1);
@@ -39,7 +39,7 @@ const TARGET_BATCH_BYTES: usize = 256 << 10;
 /// R6: a hot sender splits an interval's messages into batches for several stripes, so that no
 /// connection carries a burst. At 10 ms intervals, four fill half of the default window in 320 ms.
 const MAX_SPLIT_COUNT: usize = 4;
-const MIN_SPLIT_BYTES: usize = MIN_STRIPED_BYTES * 5 / 4;
+const MIN_SPLIT_BYTES: usize = 48 << 10;
 
 #[derive(Clone, Copy, Debug)]
 struct Turn {
@@ -402,7 +402,9 @@ impl Batcher {
     }
 
     fn choose_split_bytes(&self, state: &DurableState) -> usize {
-        let split_count = (self.queued_bytes / MIN_SPLIT_BYTES).min(MAX_SPLIT_COUNT);
+        let min_bytes =
+            MIN_SPLIT_BYTES.max(get_min_striped_bytes(state.committee().size()) * 5 / 4);
+        let split_count = (self.queued_bytes / min_bytes).min(MAX_SPLIT_COUNT);
         let has_capacity =
             state.own_chain().pending_count() < state.committee().limits().window_batches / 2;
         if !has_capacity {
