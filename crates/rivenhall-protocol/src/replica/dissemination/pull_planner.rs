@@ -172,7 +172,7 @@ impl<'a> PullPlanner<'a> {
         // R3: an unproven claim must not use up the credit.
         let known_count = backlog.get_known_height(chain).count_above(first).min(max_count);
         let is_bulk = first <= backlog.get_known_height(chain)
-            && (backlog.is_behind || 2 * known_count >= max_count);
+            && (backlog.is_behind || view.peers.is_congested() || 2 * known_count >= max_count);
         let (subject, candidates) = (Subject::Batches(chain, first), self.list_candidates(first));
         let credit_bytes = body_bytes * usize::from(is_bulk);
         let peer = scheduler.select_peer(subject, credit_bytes, candidates, view)?;
