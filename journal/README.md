@@ -50,6 +50,7 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [checks-of-takeovers](checks-of-takeovers.md) | An independent check on real processes, failover times, and verdicts on changed tests |
 | [tokens](tokens.md) | One owner per producer: the table, its snapshots, and what the simulator found |
 | [upgrade-to-tokens](upgrade-to-tokens.md) | One cut per chain, instead of a position that all nodes agree on |
+| [checks-of-tokens](checks-of-tokens.md) | What a move and a failover take across regions, and races for one number on real processes |
 | [released-frontiers](released-frontiers.md) | `released` moves between sampled prefixes of the delivery order |
 | [client-backpressure](client-backpressure.md) | Node-wide quotas with dynamic shares, on h2 directly |
 | [history-checker](history-checker.md) | Check at the subscriber, merge summaries |

@@ -52,7 +52,8 @@ another content (U3). Two certificates share an honest voter, which then acked b
 - **A recovery is exempt from U3,** because it must cover whatever honest peers report (S4). Without that, a lying firm could block all later recoveries. So until a firm's cuts, a recovered node counts as
   faulty for condition 2. That is also the operators' way out of the block above: after a recovery of each node, both contents are certified, as the release would have done.
 - **Entering an epoch (M6) is exempt too,** for the same reason: the lying firm could otherwise prevent its own removal. All nodes do that, so condition 2 does not hold for a firm that still lacks a cut at a change of the committee.
-- **A forked chain needs a closing batch** before its firm publishes. The release stopped such a firm only at the limit on fingerprints.
+- **A forked chain needs a closing batch** before its firm publishes. The release stopped such a firm only at the limit on fingerprints. If the closed chain is the firm's first, its
+  tokens need one more handover, from `q` nodes that have not recovered since the fork (O7). Starting them at the first open chain would avoid that, but a handover can be concurrent with the closing batch, so nodes would differ on the owner.
 
 ## Wrong guesses
 

@@ -241,6 +241,36 @@ fn u2_sibling_signs_the_cut_of_an_absent_node_and_continues_its_producer() {
     assert!(cluster.nodes.iter().all(|node| node.log.list_shown_fingerprints().len() == 3));
 }
 
+/// The firm's first chain owns every token, and its node has closed it under the earlier release.
+#[test]
+fn u2_sibling_takes_the_tokens_of_a_closed_first_chain() {
+    let fixture = Fixture::with_firms(4, 2).into_legacy();
+    let [first, other] = ["a", "b"].map(|it| fixture.create_chain(0, 1, it).remove(0));
+    let fields = HeaderFields {
+        kind: BatchKind::Legacy,
+        producer_expiry_unix_ms: HeaderFields::CLOSING_EXPIRY_UNIX_MS,
+        ..HeaderFields::new_child(
+            &fixture.committee,
+            NodeId(0),
+            Some(&first.header),
+            Position::zeroed(4),
+        )
+    };
+    let opening = fixture.create_opening(1, &first, [&first; 3]);
+    let closing = opening.sign(fields, &fixture.committee, &create_key(0));
+    let mut cluster = Cluster::new(&fixture);
+    for node in &mut cluster.nodes[1..] {
+        node.receive_batches([&first, &other]);
+        node.receive_certified_batches(from_ref(&first));
+        node.receive_certified_batches(from_ref(&closing));
+        assert!(node.replica.durable_state().get_evidence(NodeId(0)).is_some());
+    }
+    run_without(&mut cluster, 0, 3 * SECOND);
+    cluster.nodes[1].submit_numbers(1, 2..=2, "a");
+    run_without(&mut cluster, 0, 2 * SECOND);
+    assert!(matches!(cluster.nodes[1].take_events(1)[..], [SessionEvent::Certified(_)]));
+}
+
 #[test]
 fn u3_copy_is_acked_and_a_second_content_is_not() {
     for is_delivered in [false, true] {
