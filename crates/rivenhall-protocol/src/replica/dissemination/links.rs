@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::load::LoadTracker;
 use crate::replica::outbox::Outbox;
 use crate::replica::view::View;
 use crate::types::ack::VerifiedAck;
@@ -73,8 +74,7 @@ pub(super) struct Links {
     due_peers: BTreeSet<(Duration, NodeId)>,
     last_sequence: u64,
     own_load: NodeLoad,
-    /// What this node asks of its peers, and the least time between its own ticks.
-    pub(super) write_interval: Duration,
+    write_interval: Duration,
     last_tick_at: Duration,
     /// The record whose durability releases this node's next own messages, and their receivers.
     own_index: Option<LogIndex>,
@@ -120,7 +120,9 @@ impl Links {
     }
 
     /// Tells the peers that push to this node. If it falls behind or has caught up, that is all peers.
-    pub(super) fn set_own_load(&mut self, load: NodeLoad, view: View) {
+    pub(super) fn set_own_load(&mut self, tracker: &LoadTracker, view: View) {
+        let load = tracker.load;
+        self.write_interval = tracker.write_interval;
         let old_load = std::mem::replace(&mut self.own_load, load);
         if old_load == load {
             return;

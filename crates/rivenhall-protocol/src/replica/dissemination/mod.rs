@@ -10,6 +10,7 @@ mod backoff;
 mod batch_puller;
 mod certificates;
 mod links;
+mod load;
 mod offers;
 mod overlay;
 mod pull_planner;
@@ -28,6 +29,7 @@ use self::backlog::Backlog;
 use self::batch_puller::BatchPuller;
 use self::certificates::CertificateFetcher;
 use self::links::Links;
+use self::load::LoadTracker;
 use self::offers::ROUNDS_PER_ROTATION;
 use self::overlay::Overlay;
 use self::pull_planner::Cause;
@@ -49,9 +51,6 @@ use crate::types::output::{Outgoing, Output};
 use crate::types::range::{RangeResponse, RebuildOutcome};
 use crate::wire::link::{Lane, LinkUpdate, NodeLoad};
 use crate::wire::{Fetch, FetchKind, PeerMessage};
-
-/// A node that is relieved of relaying is no longer congested, but would be again as a relay.
-const CONGESTION_HOLD_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy)]
 enum Arrival {
@@ -77,8 +76,7 @@ pub(super) struct Disseminator {
     pub(super) refetcher: Refetcher,
     scheduler: Scheduler,
     backlog: Backlog,
-    congested_until: Duration,
-    measured_at: Duration,
+    load_tracker: LoadTracker,
     /// Whether an offer or a response waits for the next tick.
     has_pull_input: bool,
     /// How many more rounds can find anything. An idle node has none.
@@ -108,8 +106,7 @@ impl Disseminator {
             refetcher: Refetcher::default(),
             scheduler: Scheduler::new(node_count),
             backlog: Backlog::default(),
-            congested_until: Duration::ZERO,
-            measured_at: Duration::ZERO,
+            load_tracker: LoadTracker::default(),
             has_pull_input: false,
             remaining_round_count: 0,
             round_index: 0,
@@ -145,7 +142,7 @@ impl Disseminator {
     }
 
     pub(super) fn get_write_interval(&self) -> Duration {
-        self.links.write_interval
+        self.load_tracker.write_interval
     }
 
     pub(super) fn get_load(&self) -> NodeLoad {
@@ -241,8 +238,7 @@ impl Disseminator {
             Arrival::Repair { .. }
                 if view.peers[peer].load != NodeLoad::Normal
                     || !is_new
-                    || view.now + CONGESTION_HOLD_DURATION
-                        < self.congested_until + view.timing.max_live_lag
+                    || self.load_tracker.has_recent_overload(view)
                     || !self.batch_puller.has_budget() => {}
             Arrival::Repair { requested_at } if subscriptions.is_starting(feed, requested_at) => {}
             // It answers requests and pushes nothing, so the next repair goes to another peer.
@@ -377,7 +373,11 @@ impl Disseminator {
                 has_requests = batch_puller.advance(backlog, is_covered, scheduler, view, outbox);
             }
         }
-        self.update_load(view);
+        if view.peers.is_congested() || self.backlog.is_behind {
+            self.subscriptions.cancel_all(&mut self.links, view);
+        }
+        self.load_tracker.update_load(&self.backlog, view);
+        self.links.set_own_load(&self.load_tracker, view);
         self.links.send_writes(has_requests, view, outbox);
 
         let tick_at = self.links.get_tick_time(view).max(view.now + view.timing.tick / 2);
@@ -415,28 +415,6 @@ impl Disseminator {
         };
         self.activate();
         self.pusher.push_own_item(item, &self.overlay, &mut self.links, view, outbox);
-    }
-
-    fn update_load(&mut self, view: View) {
-        if view.peers.is_congested() || self.backlog.is_behind {
-            self.congested_until = view.now + CONGESTION_HOLD_DURATION;
-            self.subscriptions.cancel_all(&mut self.links, view);
-        }
-        let load = match self.backlog.is_behind {
-            true => NodeLoad::Behind,
-            false if view.now < self.congested_until => NodeLoad::Congested,
-            false => NodeLoad::Normal,
-        };
-        self.links.set_own_load(load, view);
-        let delay = view.peers.input_delay() / 3;
-        let interval = match load {
-            NodeLoad::Normal => Duration::ZERO,
-            NodeLoad::Congested => delay.max(self.backlog.lag / 8).max(view.timing.round),
-            NodeLoad::Behind => view.timing.lagging_ack_interval,
-        };
-        let elapsed = view.now - std::mem::replace(&mut self.measured_at, view.now);
-        let decayed = self.links.write_interval.mul_f64(0.25_f64.powf(elapsed.as_secs_f64()));
-        self.links.write_interval = interval.max(decayed).min(view.timing.lagging_ack_interval);
     }
 
     fn run_round(&mut self, view: View, outbox: &mut Outbox) {

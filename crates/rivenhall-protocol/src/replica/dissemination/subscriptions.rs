@@ -4,7 +4,6 @@
 //! at most one subscription, and a congested node has none, so they cannot feed an overload.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 use std::time::Duration;
 
 use super::links::Links;
@@ -16,12 +15,19 @@ use crate::wire::link::{Feed, Lane};
 
 /// This many consecutive items that come in time from another peer end a subscription.
 const MAX_DUPLICATE_COUNT: usize = 3;
-/// A path whose failures are less than this apart has one fault.
-const FAULT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A path that fails this soon after the end of a subscription has not recovered.
+const RELAPSE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_HOLD_DURATION: Duration = Duration::from_secs(30);
 
 /// The first exit of some feeds, and whether they carry acks.
 type Path = (NodeId, bool);
+
+#[derive(Clone, Debug, Default)]
+struct Fault {
+    /// When duplicates last ended a subscription, unless the path has failed since.
+    ended_at: Option<Duration>,
+    hold_duration: Duration,
+}
 
 #[derive(Clone, Debug)]
 struct Subscription {
@@ -39,8 +45,7 @@ struct Subscription {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Subscriptions {
     feeds: BTreeMap<Feed, Subscription>,
-    /// From the first to the last failure of a fault, or to the end of its last subscription.
-    faults: BTreeMap<Path, Range<Duration>>,
+    faults: BTreeMap<Path, Fault>,
 }
 
 impl Subscriptions {
@@ -67,14 +72,14 @@ impl Subscriptions {
         view: View,
     ) {
         let path = (overlay.get_first_exit(feed), feed.lane == Lane::Acks);
-        let previous = self
-            .faults
-            .remove(&path)
-            .filter(|it| view.now < it.end + FAULT_TIMEOUT || self.feeds.contains_key(&feed));
-        let started_at = previous.map_or(view.now, |fault| fault.start);
-        self.faults.insert(path, started_at..view.now);
         // A liar that forwards only while it is bypassed causes ever fewer repairs.
-        let held_until = view.now + (4 * (view.now - started_at)).min(MAX_HOLD_DURATION);
+        let fault = self.faults.entry(path).or_default();
+        if let Some(ended_at) = fault.ended_at.take() {
+            fault.hold_duration = (4 * fault.hold_duration)
+                .clamp(RELAPSE_TIMEOUT / 2, MAX_HOLD_DURATION)
+                * u32::from(view.now < ended_at + RELAPSE_TIMEOUT);
+        }
+        let held_until = view.now + fault.hold_duration;
         self.subscribe_feed(peer, feed, (path, held_until), links, view);
         if feed.lane == Lane::Acks {
             return;
@@ -143,7 +148,7 @@ impl Subscriptions {
         if subscription.duplicate_count >= MAX_DUPLICATE_COUNT
             && view.now >= subscription.held_until
         {
-            self.faults.entry(subscription.path).and_modify(|fault| fault.end = view.now);
+            self.faults.entry(subscription.path).or_default().ended_at = Some(view.now);
             self.cancel_subscription(feed, links, view);
         }
     }
