@@ -69,6 +69,28 @@ fn o6_superseded_node_aborts_its_stream_and_reopens() {
     }
 }
 
+#[test]
+fn o6_retry_that_waits_for_a_dropped_original_is_woken() {
+    let mut cluster = create_cluster(4, 2);
+    cluster.nodes[0].submit_numbers(1, 2..=2, "x");
+    cluster.nodes[0].submit_numbers(2, 2..=2, "x");
+    cluster.nodes[1].submit_messages(1, &[create_message("q", 1, "a")], Cursor::default());
+    (1..4).for_each(|peer| cluster.nodes[0].replica.handle_disconnected(NodeId(peer)));
+    run_without(&mut cluster, 0, SECOND);
+    assert_eq!(list_signers(&cluster.nodes[1]), [0, 1]);
+    // The outage never ends, so its start wakes no session.
+    let handover = cluster.nodes[1].log.records.iter().find_map(|record| match record {
+        Record::Batch(batch) if batch.header().is_handover() => Some(batch.to_batch()),
+        _ => None,
+    });
+    cluster.nodes[0].receive_certified_batches(&[handover.unwrap()]);
+    (1..4).for_each(|peer| cluster.nodes[0].replica.handle_connected(NodeId(peer)));
+    cluster.run_for(7 * SECOND);
+    assert_eq!(cluster.nodes[0].take_events(1), [SessionEvent::Aborted]);
+    let events = cluster.nodes[0].take_events(2);
+    assert!(matches!(events[..], [SessionEvent::Refused(_)]), "{events:?}");
+}
+
 /// S2: neither the handover nor the dropped batch is a sign of a lost disk.
 #[test]
 fn o6_restart_after_a_handover_is_no_disk_loss_and_drops_the_unsent_batch() {

@@ -251,8 +251,11 @@ impl Batcher {
     pub(crate) fn issue_receipts(&mut self, state: &DurableState, outbox: &mut Outbox) {
         // A writer's chain ends with the batch that it signed last, so a height implies a digest.
         let is_writer = state.is_writer();
-        if std::mem::replace(&mut self.was_writer, is_writer) && !is_writer {
-            self.abort_sessions(outbox);
+        match (std::mem::replace(&mut self.was_writer, is_writer), is_writer) {
+            (true, false) => self.abort_sessions(outbox),
+            // O6: the opening may have dropped an original for which a retry waits.
+            (false, true) => self.wake_sessions(self.wait_list.list_expired(Duration::MAX)),
+            _ => {}
         }
         let delivered_height = state.own_chain().delivered_height();
         while let Some(Admission { session: id, client, size_bytes, receipts, .. }) =
