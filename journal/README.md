@@ -16,6 +16,7 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [causal-confirmation](causal-confirmation.md) | A batch is confirmed after its causal past, instead of after the whole log before it |
 | [early-showing](early-showing.md) | Subscribers see a batch at `f+2` reports, and a recovered node settles each chain |
 | [stalled-disk](stalled-disk.md) | Subscribers read from memory what `q` peers have reported, and a start waits for `q-1` replies |
+| [sending-before-sync](sending-before-sync.md) | A switch that lets own batches leave unsynced, for a reopened chain after each restart |
 | [report-latency](report-latency.md) | Central nodes no longer wait longer, because their reports are now critical |
 | [membership](membership.md) | Epochs without an agreed cut; seals beside early showing, with [all searches](membership-searches.md) |
 | [pacing](pacing.md) | Intervals follow a token bucket and the lateness of timeouts |
@@ -93,6 +94,7 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [api-manual](api-manual.md) | What a Java client needed from the manual |
 | [monitoring](monitoring.md) | One sample a second; lag in seconds; what counts towards the slack |
 | [current-node](current-node.md) | A timed check against the peers' claims, in which silent peers count as ahead |
+| [lying-links](lying-links.md) | One repair covers all feeds of a path; what liars on links still cost |
 | [paths-and-parity](paths-and-parity.md) | One path across regions, with parity under loss; a second path is a setting |
 | [control-traffic](control-traffic.md) | Probes replace the keepalive, lag travels in acks, and late reports are pulled |
 | [client-waits](client-waits.md) | Each node gets a share of a timeout, and a partial output line is removed |
