@@ -22,7 +22,7 @@ const MAX_AUTHORITY_COUNT: usize = 8;
 pub struct CommitteeFile {
     /// [`Committee::FORMAT`], or `None` if a release without producer ownership has created the file.
     pub format: Option<u32>,
-    #[serde(default)]
+    #[serde(default, serialize_with = "serialize_limits")]
     pub limits: Limits,
     pub firms: Vec<FirmEntry>,
     /// Indexed by node ID. The file may list them in any order.
@@ -95,6 +95,18 @@ pub enum CommitteeFileError {
     SharedAuthority { first: String, second: String },
     #[error(transparent)]
     Committee(#[from] CommitteeError),
+}
+
+/// Omits an empty `name_quotas`, because the clients of earlier releases reject unknown keys.
+fn serialize_limits<S: serde::Serializer>(
+    limits: &Limits,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    let mut table = toml::Table::try_from(limits).map_err(serde::ser::Error::custom)?;
+    if limits.name_quotas.is_empty() {
+        table.remove("name_quotas");
+    }
+    table.serialize(serializer)
 }
 
 impl CommitteeFile {

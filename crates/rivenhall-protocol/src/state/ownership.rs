@@ -82,7 +82,7 @@ impl DurableState {
                 (Some(it), _) => it.owner == chain && it.is_within(dependencies),
                 // An undelivered ancestor may have created the producer.
                 (None, Token::Producer(key)) => self.get_chain(chain).get_acked_number(key) > 0,
-                (None, _) => token == Token::All,
+                (None, _) => false,
             }
     }
 
@@ -100,7 +100,10 @@ impl DurableState {
     /// child of the acked tip, and its dependencies are delivered, so the result is final.
     pub(super) fn check_ownership(&mut self, sender: NodeId, height: Height) -> bool {
         let batch = self.get_pending(sender, height);
-        let is_owned = |token| self.owns_token(sender, token, &batch.header.dependencies);
+        // A transfer of all tokens may move none, as when it follows another.
+        let is_owned = |token| {
+            token == Token::All || self.owns_token(sender, token, &batch.header.dependencies)
+        };
         let is_allowed = |run: &ProducerRun| {
             is_owned(Token::from_message(run.producer, run.first_number))
                 && run.first_number > self.get_reached_number(sender, sender, run.producer)

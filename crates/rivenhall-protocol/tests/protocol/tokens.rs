@@ -317,3 +317,28 @@ fn o3_stopping_node_without_a_connected_sibling_keeps_its_tokens() {
     cluster.nodes[0].replica.start_drain();
     assert!(!cluster.nodes[0].replica.is_draining());
 }
+
+/// The node has restarted and stopped again before its first transfer was delivered.
+#[test]
+fn o3_transfer_of_all_tokens_may_follow_an_undelivered_one() {
+    let fixture = Fixture::with_firms(4, 2);
+    let first = fixture.draft_first(0).sign_transfer(Token::All, 1);
+    let mut node = Node::new(&fixture, 3);
+    node.receive_batches([&first]);
+    assert!(is_acked(&node, &fixture.draft_child(&first).sign_transfer(Token::All, 1)));
+}
+
+#[test]
+fn o3_message_requests_no_token_before_its_requirement_is_met() {
+    let mut cluster = Cluster::new(&Fixture::with_firms(4, 2));
+    cluster.run_for(2 * SECOND);
+    let mut message = create_message("p", 1, "a");
+    let (firm, producer) = ("firm-1".into(), "q".parse().unwrap());
+    message.requires = vec![Requirement { firm, producer, producer_sequence: 1 }];
+    cluster.nodes[1].submit_messages(1, &[message], Cursor::default());
+    cluster.run_for(100 * MILLISECOND);
+    assert_eq!(cluster.nodes[1].get_member(1).stored_height, Height(0));
+    cluster.nodes[2].submit_messages(1, &[create_message("q", 1, "a")], Cursor::default());
+    cluster.run_for(100 * MILLISECOND);
+    assert_eq!(cluster.list_sequences(1), [1; 4]);
+}

@@ -187,7 +187,15 @@ impl<'a> Draft<'a> {
         let is_owned = self.numbers.contains_key(producer)
             || self.state.owns_token(self.state.node(), token, &self.fields.dependencies);
         if !is_owned || *first_number > next_number {
-            return self.await_token(token);
+            // O3: a client that retries at each sibling would otherwise move the token in circles.
+            let missing = submission.messages.front().and_then(|message| {
+                self.find_missing_requirement(
+                    &message.requires,
+                    &submission.producer,
+                    *first_number,
+                )
+            });
+            return missing.map_or_else(|| self.await_token(token), Decision::Wait);
         }
         match self.count_admissible(submission) {
             (0, Some(reason @ RefusalReason::PayloadTooLarge { .. })) => Decision::Refuse(reason),
@@ -236,17 +244,10 @@ impl<'a> Draft<'a> {
             if message.payload_bytes > max_payload_bytes {
                 return (index, Some(RefusalReason::PayloadTooLarge { max_payload_bytes }));
             }
-            // D5
-            let is_missing = |requirement: &&Requirement| {
-                let Requirement { firm, producer, producer_sequence } = requirement;
-                if firm == self.state.own_firm() && *producer == submission.producer {
-                    *producer_sequence >= submission.first_number + index as u64
-                } else {
-                    *producer_sequence > self.get_reached_number(firm, producer)
-                }
-            };
-            if let Some(requirement) = message.requires.iter().find(is_missing) {
-                return (index, Some(RefusalReason::MissingRequirement(requirement.clone())));
+            let (producer, number) = (&submission.producer, submission.first_number + index as u64);
+            if let Some(reason) = self.find_missing_requirement(&message.requires, producer, number)
+            {
+                return (index, Some(reason));
             }
             self.is_full |= body_bytes >= self.split_bytes;
             body_bytes += message.size_bytes;
@@ -257,6 +258,23 @@ impl<'a> Draft<'a> {
             }
         }
         (submission.message_count(), None)
+    }
+
+    /// D5: the first of `requirements` that message `number` of `own_producer` would not meet.
+    fn find_missing_requirement(
+        &self,
+        requirements: &[Requirement],
+        own_producer: &ProducerName,
+        number: u64,
+    ) -> Option<RefusalReason> {
+        let is_missing = |Requirement { firm, producer, producer_sequence }: &&Requirement| {
+            if firm == self.state.own_firm() && producer == own_producer {
+                *producer_sequence >= number
+            } else {
+                *producer_sequence > self.get_reached_number(firm, producer)
+            }
+        };
+        requirements.iter().find(is_missing).cloned().map(RefusalReason::MissingRequirement)
     }
 
     fn admit_messages(&mut self, submission: &mut Submission, count: usize) -> Vec<Receipt> {
