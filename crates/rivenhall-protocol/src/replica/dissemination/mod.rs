@@ -233,11 +233,14 @@ impl Disseminator {
         let is_unrequested = matches!(arrival, Arrival::Push)
             && (is_first_exit || subscriptions.get_peer(feed) != Some(peer));
         match arrival {
-            Arrival::Push | Arrival::Pull => subscriptions.handle_item(item, is_new, links, view),
+            Arrival::Push | Arrival::Pull => {
+                subscriptions.handle_item((item, peer, is_new), links, view)
+            }
             // A neighbor announces what it has, unless it is the signer and has pushed it to an exit.
             Arrival::Repair { .. } if overlay.is_announcing(peer) && peer != feed.signer => {}
             Arrival::Repair { .. }
-                if !is_new
+                if view.peers[peer].load != NodeLoad::Normal
+                    || !is_new
                     || view.now + CONGESTION_HOLD_DURATION
                         < self.congested_until + view.timing.max_live_lag
                     || !self.batch_puller.has_budget() => {}
