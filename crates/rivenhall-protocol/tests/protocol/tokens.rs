@@ -334,7 +334,7 @@ fn o3_message_requests_no_token_before_its_requirement_is_met() {
     cluster.run_for(2 * SECOND);
     let mut message = create_message("p", 1, "a");
     let (firm, producer) = ("firm-1".into(), "q".parse().unwrap());
-    message.requires = vec![Requirement { firm, producer, producer_sequence: 1 }];
+    message.requires = vec![Requirement { firm, producer, producer_sequence: 1 }].into();
     cluster.nodes[1].submit_messages(1, &[message], Cursor::default());
     cluster.run_for(100 * MILLISECOND);
     assert_eq!(cluster.nodes[1].get_member(1).stored_height, Height(0));
