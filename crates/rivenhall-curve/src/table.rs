@@ -25,8 +25,12 @@ pub enum DigitBits {
 }
 
 impl DigitBits {
-    /// For tables that are read in turn. Halving the additions is worth up to 97 MiB.
+    /// For tables that are read in turn. Without SIMD, halving the additions is worth up to 97 MiB.
     pub fn from_table_count(table_count: usize) -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if crate::field::ifma::detect_support().is_some() {
+            return Self::Four;
+        }
         if table_count <= 256 { Self::Eight } else { Self::Four }
     }
 }
