@@ -147,3 +147,6 @@ release build), on 4 cores of a machine with a load average of 30 to 60. Bytes i
 | | **Now** | 103; 117 | 0.37 | 0.44 | 7.8 |
 
 The CPU at 1,000/s is mostly that of small batches and acks, as on a fast disk: the log's threads take a fifth of it.
+
+`scenarios/regions-32.toml` on one real disk of an idle machine with 32 cores, in three alternating runs of release builds without LTO: p99 was 401, 405 and 402 ms, against
+541, 532 and 529 at 5fc7d67. Both wrote 17.5 GB. That disk was not saturated this time, and the newer build also has the new dissemination.

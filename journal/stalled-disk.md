@@ -75,3 +75,10 @@ With publishers on that node too, p50 fell from 44,590 to 19 ms. But their messa
 
 A restarted node refuses publishes until it has caught up, where it used to accept them at once. A node that cannot catch up, because it was abandoned, publishes
 only after `--rejoin`. With exactly `q` nodes running, nothing is shown from memory, but then every message waits for that disk's votes anyway.
+
+## On real processes
+
+Seven nodes at 600/s passed the checker with and without [B12](sending-before-sync.md), in one run each: one node lost power during a stall of its disk, and
+later all did while two disks stalled.
+
+Memory does not cover a disk that is too slow for the load. On 64 machines, one wrote about 25 MB/s for 35 s, and its subscriber fell 40 s behind.
