@@ -170,3 +170,52 @@ instead of dropping to zero, because connections are read in turn.
 
 Two more faults: a node that was behind waited for pushes that were not coming, so across 200 ms it never got under the lag at which they resume. And it could not
 subscribe for 5 s afterwards, which a node without neighbors needs.
+
+## What real machines showed
+
+On the [fourth set of machines](reference-runs.md), a quarter of the machines lost whole cores for 10 to 300 ms at a time. A third of the nodes counted as congested, a fifth of all
+received bytes were duplicates, 14 to 24 times the payload crossed regions, and the starved hot sender fell 15 s behind its publishers. The simulator had shown none of that, because its
+machines were slow evenly. It now has `--pause-rate`, with the same pauses for every version, and `--slow-hot-node`.
+
+### Pauses
+
+`scale_collapse --nodes 32 --skew 1 --seconds 14 --pause-rate 1`, one run per row. Cells are the mean over 12 seconds of each second's p99, in ms.
+
+| Variant | Last node | Median node | Cores | Writes/s | Bytes across regions |
+|---|---|---|---|---|---|
+| As on those machines | 585 | 466 | 1.27 | 876 | 8.6 |
+| All connections start with open windows | 606 | 497 | 1.27 | 869 | 7.8 |
+| The same, and no least write interval under congestion | 571 | 458 | 1.26 | 988 | 8.0 |
+| Congestion needs a queue in three checks | 524 | 417 | 1.23 | 985 | 7.8 |
+| **In four** | **501** | 425 | 1.22 | 1,009 | 7.6 |
+| In four, open windows | 506 | 426 | 1.23 | 1,015 | 7.5 |
+| The same, and stripes from 64 KiB instead of 16 | 495 | 411 | 1.17 | 867 | 7.4 |
+| In four, open windows, a second path | 498 | 417 | 1.38 | 1,178 | 12.6 |
+
+**The reaction cost more than the pause.** One pause made a node congested for 5 s, which moved its feeds to substitutes, whose neighbors pull, and slowed its own ticks. I had blamed slow
+start on the substitutes' connections, and the second row refutes that. With `--pause-rate 3`, four checks and 64 KiB together took the last node from 1,088 to 714 ms, and the bytes from 9.7 to 7.6.
+The size for stripes is 1 KiB per member, between 16 and 64, because the interval grows likewise. At a fixed 64 KiB, a sender of 2 MB/s at 10 ms intervals used one cold connection, and a cut cost 634 ms instead of 365.
+
+### Subscriptions that did not end
+
+I found these by reading. The simulator showed no difference under pauses, so their share of the real duplicates is not measured.
+
+- A second copy that came late counted as a failure of the path, **also if it was the subscription's own.** A subscription at a distant partner then never ended.
+- Any two repairs within 30 s counted as one lasting fault, which held the path's subscriptions for up to 22 s. Now only a relapse does: a failure within 2 s of a subscription's end.
+  On cold connections, that took a tenfold load from 3.9 copies and 489 ms to 3.5 and 366.
+
+Subscribing only after 500 ms of failures did not lower the bytes under pauses (7.5 against 7.6), and failed the tests with dropping liars. Subscribing to one feed first, and to its path later, did not settle in time either.
+
+### A starved hot sender
+
+`--nodes 32 --skew 1 --hot-share 0.1 --slow-count 1 --slow-hot-node --slow-cores 0.6 --fault-start 1 --fault-seconds 10`: node 0 publishes 21 MB/s, and **sent 160 MB/s.** Its small acks overtook
+its batches, which waited in its own output for their exits. So every region saw a gap, and repaired it from the only node that claimed the batch, which lengthened the queue.
+
+| Variant, each added to the one before | MB/s that it sends after 8 s | Its unconfirmed messages |
+|---|---|---|
+| As on those machines | 170 | 54,600, rising |
+| It is never its own exit while congested, serves no subscriptions, and its claims wait 400 ms | 156 | 57,000, rising |
+| Its claims on its own chain wait 1.5 s in other regions | 27 | 8,800, varying up to 14,800 |
+| A congested node's pulls of delivered heights take credit | 22 | **6,900** |
+
+Exempting such a sender from the thinning of acks gained nothing consistent (6,600 after the third row, and 5,900 after the fourth with a larger lag), and neither did halving the queue that the credit allows.

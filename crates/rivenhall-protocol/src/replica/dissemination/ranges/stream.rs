@@ -13,7 +13,7 @@ use crate::types::range::{RangeId, RangePosition, VerifiedRange};
 
 /// A stream starts only if it lacks this many batches for each that its first range repeats.
 const MIN_MISSING_PER_REPEATED: usize = 8;
-/// The same for a follower's stored batches that await a certificate.
+/// The same for the stored batches that await a certificate, at a node that is behind.
 const MIN_MISSING_PER_UNCERTIFIED: usize = 4;
 
 #[derive(Clone, Debug)]
@@ -106,7 +106,7 @@ impl Stream {
         let repeated_count = self.count_held_batches(view);
         let uncertified_count = chain.stored_height().count_above(chain.certified_height());
         // One response to a fetch can exceed a range, and a chain gets one per round trip. Without
-        // ranges, a follower would never catch up with a sender that is faster than that.
+        // ranges, a node would never catch up with a sender that is faster than that.
         let is_far_behind = backlog.is_behind
             && last_height.count_above(chain.stored_height())
                 >= uncertified_count * MIN_MISSING_PER_UNCERTIFIED;

@@ -1,0 +1,46 @@
+//! R5, R6: what this node tells its peers that it can take.
+
+use std::time::Duration;
+
+use super::backlog::Backlog;
+use crate::replica::view::View;
+use crate::wire::link::NodeLoad;
+
+/// A node that is relieved of relaying is no longer congested, but would be again as a relay.
+const CONGESTION_HOLD_DURATION: Duration = Duration::from_secs(5);
+const WRITE_INTERVAL_HALF_LIFE: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct LoadTracker {
+    pub(super) load: NodeLoad,
+    /// What this node asks of its peers. In a longer write, more acks replace earlier ones.
+    pub(super) write_interval: Duration,
+    congested_until: Duration,
+    updated_at: Duration,
+}
+
+impl LoadTracker {
+    /// Whether a gap may stem from this node's own queue or backlog, and so from no failed path.
+    pub(super) fn has_recent_overload(&self, view: View) -> bool {
+        view.now + CONGESTION_HOLD_DURATION < self.congested_until + view.timing.max_live_lag
+    }
+
+    pub(super) fn update_load(&mut self, backlog: &Backlog, View { now, peers, timing, .. }: View) {
+        if peers.is_congested() || backlog.is_behind {
+            self.congested_until = now + CONGESTION_HOLD_DURATION;
+        }
+        // A pull takes up to three intervals, so a larger part of the lag would add to itself.
+        let (load, interval) = if backlog.is_behind {
+            (NodeLoad::Behind, timing.lagging_ack_interval)
+        } else if now < self.congested_until {
+            (NodeLoad::Congested, (peers.input_delay() / 3).max(backlog.lag / 8).max(timing.round))
+        } else {
+            (NodeLoad::Normal, Duration::ZERO)
+        };
+        let elapsed = now - std::mem::replace(&mut self.updated_at, now);
+        let factor = 0.5_f64.powf(elapsed.div_duration_f64(WRITE_INTERVAL_HALF_LIFE));
+        self.write_interval =
+            interval.max(self.write_interval.mul_f64(factor)).min(timing.lagging_ack_interval);
+        self.load = load;
+    }
+}
