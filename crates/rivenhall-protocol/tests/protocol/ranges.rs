@@ -442,6 +442,24 @@ fn r5_follower_requests_ranges_although_a_range_of_its_batches_is_uncertified() 
 }
 
 #[test]
+fn r5_range_that_blocks_deliveries_is_requested_elsewhere_before_its_timeout() {
+    let fixture = create_fixture(4);
+    let chain = fixture.create_chain(1, 12, "a");
+    let mut node = Node::new(&fixture, 0);
+    (1..4).for_each(|peer| node.replica.handle_round_trip(NodeId(peer), MILLISECOND));
+    let request_counts = [(); 2].map(|()| {
+        // Timely acks show that no response waits in a queue.
+        for peer in (1..4).cycle().take(12) {
+            node.handle_frame(peer, &fixture.sign_ack(peer, 1, &[], &[&chain[11]]));
+            node.run_for(33 * MILLISECOND);
+        }
+        let is_first = |it: &_| matches!(it, PeerMessage::RangeRequest(it) if it.id.number == 0);
+        node.filter_sent(|_, message| is_first(message).then_some(())).len()
+    });
+    assert_eq!(request_counts, [1, 2]);
+}
+
+#[test]
 fn r4_unanswered_first_range_bounds_the_requests_for_later_ones() {
     let limits = Limits { range_bytes: 1, ..Limits::default() };
     let fixture = Fixture::with_limits(4, 1, limits);

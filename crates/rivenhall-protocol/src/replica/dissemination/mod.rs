@@ -324,6 +324,7 @@ impl Disseminator {
         view: View,
     ) {
         let has_data = !matches!(response, RangeResponse::Absent(_));
+        self.scheduler.record_progress(peer, Subject::Range(response.id()), view.now);
         self.scheduler.handle_response(peer, Subject::Range(response.id()), has_data, view);
         self.ranges.handle_response(view.now, peer, response, &mut self.scheduler);
     }

@@ -82,11 +82,11 @@ impl Download {
     }
 
     /// Sends the requests or the query that are due. Only peers that report `min_height` as
-    /// delivered are asked.
+    /// delivered are asked. If deliveries wait for this range, an overdue request is repeated elsewhere.
     pub(super) fn advance(
         &mut self,
         min_height: Height,
-        is_proven: bool,
+        (is_proven, is_blocking): (bool, bool),
         scheduler: &mut Scheduler,
         view: View,
         outbox: &mut Outbox,
@@ -112,6 +112,8 @@ impl Download {
             let request = RangeRequest { id: self.id, is_shard_only };
             let outstanding_count = self.count_outstanding(is_shard_only);
             has_failed &= outstanding_count == 0;
+            let is_repeated = is_blocking && !is_shard_only && self.is_overdue(scheduler, view);
+            let request_count = if is_repeated { outstanding_count + 1 } else { request_count };
             let divisor = if is_shard_only { committee.shard_threshold() } else { 1 };
             let size_bytes = usize::from(is_proven) * committee.max_limits().range_bytes / divisor;
             for _ in outstanding_count..request_count {
@@ -132,6 +134,18 @@ impl Download {
         if has_failed {
             self.stage = Stage::Failed;
         }
+    }
+
+    /// Whether every peer that owes the whole range has answered nothing for a slow start and more.
+    fn is_overdue(&self, scheduler: &Scheduler, view: View) -> bool {
+        let mut awaited =
+            self.attempts.iter().filter(|it| matches!(it.1, Attempt::AwaitingRange(_)));
+        awaited.all(|(&peer, _)| {
+            let timeout = REQUEST_TIMEOUT / 4 + 4 * view.peers.get_bounded_round_trip(peer);
+            let timeout = scheduler.extend_timeout(timeout) + view.peers.input_delay();
+            let progressed_at = scheduler.get_progress_time(peer, Subject::Range(self.id));
+            progressed_at.is_none_or(|time| view.now >= time + timeout)
+        })
     }
 
     fn count_outstanding(&self, is_shard_only: bool) -> usize {

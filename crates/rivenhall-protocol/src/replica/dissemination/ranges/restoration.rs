@@ -59,7 +59,7 @@ impl Restoration {
             }
         }
         self.downloads.retain(|id, download| {
-            download.advance(Height(1), true, scheduler, view, outbox);
+            download.advance(Height(1), (true, false), scheduler, view, outbox);
             if download.has_failed() {
                 self.retry_times.insert(id.chain, view.now + RETRY_INTERVAL);
             }

@@ -161,11 +161,13 @@ impl Stream {
     pub(super) fn advance(&mut self, scheduler: &mut Scheduler, view: View, outbox: &mut Outbox) {
         let next_height = view.state.get_chain(self.chain).complete_height().next();
         let held_count = self.count_held_batches(view);
+        let is_exhausted = self.is_proven && self.is_exhausted(view);
         for (index, download) in self.downloads.iter_mut().enumerate() {
             let first_height =
                 next_height + (index * self.batches_per_range).saturating_sub(held_count);
             let min_height = first_height.min(self.target_height).max(next_height);
-            download.advance(min_height, self.is_proven, scheduler, view, outbox);
+            let is_blocking = index == 0 && is_exhausted;
+            download.advance(min_height, (self.is_proven, is_blocking), scheduler, view, outbox);
         }
     }
 
