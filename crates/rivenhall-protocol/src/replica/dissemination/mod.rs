@@ -233,11 +233,14 @@ impl Disseminator {
         let is_unrequested = matches!(arrival, Arrival::Push)
             && (is_first_exit || subscriptions.get_peer(feed) != Some(peer));
         match arrival {
-            Arrival::Push | Arrival::Pull => subscriptions.handle_item(item, is_new, links, view),
+            Arrival::Push | Arrival::Pull => {
+                subscriptions.handle_item((item, peer, is_new), links, view)
+            }
             // A neighbor announces what it has, unless it is the signer and has pushed it to an exit.
             Arrival::Repair { .. } if overlay.is_announcing(peer) && peer != feed.signer => {}
             Arrival::Repair { .. }
-                if !is_new
+                if view.peers[peer].load != NodeLoad::Normal
+                    || !is_new
                     || view.now + CONGESTION_HOLD_DURATION
                         < self.congested_until + view.timing.max_live_lag
                     || !self.batch_puller.has_budget() => {}
@@ -392,10 +395,14 @@ impl Disseminator {
     fn send_own_message(&mut self, message: OwnMessage, view: View, outbox: &mut Outbox) {
         let item = match &message {
             OwnMessage::Batch(batch, index) => {
+                let (min_durable_index, outgoing) = match outbox.may_send_unsynced() {
+                    true => (LogIndex(0), Outgoing::Message(PeerMessage::Batch(batch.clone()))),
+                    false => (*index, Outgoing::Batch(*index)),
+                };
                 if self.overlay.topology.has_relays() {
-                    self.responder.cache_batch(batch, *index);
+                    self.responder.cache_batch(batch, min_durable_index);
                 }
-                (Item::Batch(batch), Outgoing::Batch(*index))
+                (Item::Batch(batch), outgoing)
             }
             OwnMessage::Ack(ack) => {
                 (Item::Ack(ack), Outgoing::Message(PeerMessage::Ack(ack.clone())))
