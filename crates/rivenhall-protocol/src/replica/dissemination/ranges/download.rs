@@ -115,7 +115,10 @@ impl Download {
             let is_repeated = is_blocking && !is_shard_only && self.is_overdue(scheduler, view);
             let request_count = if is_repeated { outstanding_count + 1 } else { request_count };
             let divisor = if is_shard_only { committee.shard_threshold() } else { 1 };
-            let size_bytes = usize::from(is_proven) * committee.max_limits().range_bytes / divisor;
+            // Requests to silent peers may hold the whole budget, so a repetition does not wait for it.
+            let is_budgeted = is_proven && !(is_repeated && outstanding_count > 0);
+            let size_bytes =
+                usize::from(is_budgeted) * committee.max_limits().range_bytes / divisor;
             for _ in outstanding_count..request_count {
                 let candidates =
                     holders.clone().filter(|&peer| self.is_candidate(peer, is_shard_only));
