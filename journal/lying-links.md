@@ -34,12 +34,25 @@ because a hot sender would then depend on one connection.
 | Liars that keep changing their credit | The p99 of a second varies between 320 and 930 ms |
 | Liars on all links of a node | 660 ms at 13 nodes. At 64 that node stays about 2 s behind, and the others do not wait for it. |
 | 21 dropping liars and 0.1% loss, at 64 nodes | Single nodes still stall for up to 2 s. The cause is not established. |
-| A region returns beside 13 dropping liars | Its last node needs about 11 s after 5 s of absence, and 25 to 40 times the payload crosses regions meanwhile. Each of its nodes fetches its own backlog. |
+| A region returns beside 13 dropping liars | Its last node needs 8 s after 5 s of absence, and up to 36 times the payload crosses regions meanwhile. Each of its nodes fetches its own backlog. |
 
 The first test of the bypass asserted the last second's p99 with chains near the size for stripes, and failed by chance when a rare stripe was first used then. It now has
 chains that are always or never striped, and the mixed load is held to the bound of one repair.
 
 `scenarios/lying-links.toml` drained without a violation on 16 real processes. They shared 4 busy cores, so its latency of 1.2 to 1.9 s, also before the lies, says nothing.
+
+## One silent peer stopped a catch-up
+
+In the run with the returning region, one node delivered nothing for 5.5 s with idle cores. Its trace showed one chain without a certificate, which a download of ranges covered.
+The first range of that download had been requested from liars, which cost 2 s and six round trips each. A starved or stalled honest peer has the same effect.
+
+| Version | Highest lag of the last node | Its lag 7 s after the return |
+|---|---|---|
+| Before | 11.8 s, and rising | 11.8 s |
+| A range that blocks its chain is also requested elsewhere once its peer has answered nothing for 0.5 s and four round trips | 10.1 s | 7.0 s |
+| That request does not wait for the byte budget, which unanswered requests had filled | 7.7 s | 1.2 s |
+
+The last row also has the corrections of subscriptions and stripes, so it overstates that change.
 
 ## Other tests that the new dissemination changed
 

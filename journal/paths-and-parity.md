@@ -54,6 +54,8 @@ The same cells. Parity is on where there is loss.
 | The same on new connections |  | 562; 383; 7.6 | 682; 380; 14.0 |
 | 100,000/s for 10 s, on 2.6 to 3.8 cores | Drains in 5 s | 397; 365; 7.7 | 404; 366; 14.1 |
 
+The returning region is [now current after 8 s](lying-links.md#one-silent-peer-stopped-a-catch-up).
+
 **One path is the default.** It is the only one within 10 times the payload, and takes 0.11 cores less. A second path does not shorten the onset of silent or lying nodes,
 because with a third of the nodes faulty, both paths of many feeds fail. It does hide a starved relay, which is the usual fault of
 [real machines](reference-runs.md). So it stays as `protocol.second_path`.
