@@ -454,6 +454,20 @@ fn o4_opening_waits_for_reports_that_its_parent_covers() {
     }
 }
 
+/// B4: an unacked batch would keep out the reporters' tips at its height.
+#[test]
+fn o5_stalled_attempt_drops_the_unacked_batches_of_the_chain() {
+    let fixture = Fixture::with_firms(4, 2);
+    let mut node = Node::new(&fixture, 1);
+    node.receive_batches([&fixture.draft_first(0).set_dependency(3, 1).sign()]);
+    node.receive_frame(0, &fixture.sign_announcement(0, 1));
+    node.receive_acks([0, 2, 3], &fixture.draft_first(2).sign());
+    node.run_for(SECOND);
+    assert_eq!(node.get_member(0).stored_height, Height(1));
+    node.run_for(10 * SECOND);
+    assert_eq!((count_takeovers(&node), node.get_member(0).stored_height), (1, Height(0)));
+}
+
 /// A node's own opening moves no token.
 #[test]
 fn o6_idle_stream_stays_open_and_keeps_its_token() {
