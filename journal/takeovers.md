@@ -68,10 +68,5 @@ Nothing was measured across regions.
 
 ## Open
 
-- **Siblings that lose only their own link** take each other over while a named producer keeps moving between them: 7 to 12 times in 40 s, each
-  with a pause of about 1 s for the superseded node's streams. Restarting the timeout at each delivery in the sibling's chain ends that. But in a
-  protocol test with the old stream still open, the move then failed with `NUMBER_UNCONFIRMED`, so it was not adopted. With tokens, requests and
-  transfers travel in the chains, and a delivery should then count as a sign of life.
-- An incarnation with bit 63 was valid in earlier releases, although only a liar could sign one. Its batches no longer verify.
-  The upgrade's cut has to mark such headers as signed by their sender.
+- [Tokens](tokens.md) have since ended the repeated takeovers of siblings that lose only their own link, and the upgrade reads incarnations with bit 63.
 - A liar can announce the last round, which ends a sibling's chain. An epoch above the round would lift that.

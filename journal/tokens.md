@@ -27,6 +27,9 @@ It had O1 to O3 without snapshots, one namespace per firm, and 15 failing protoc
 | Who owns the producers of earlier releases? | One token without entries, which a handover moves | The namespace's owner. Each new name at a sibling would move them all. |
 | When is an unnamed producer forgotten? | As before, once all chains of the firm have expired it. A node refuses one that its owner has expired. | The design's O9, by its owner and its namespace's owner. Expiry would no longer remove a prefix of a sorted map. The price: a blocked fork keeps its firm's expired producers until a seal. |
 | When does a retry wait for a probe (O8)? | Before its comparison, for a named producer of a firm with siblings. It requests the token meanwhile. | Only after a conflict, which needs a second exchange with each driver. That would save a retry one round trip. |
+| How does a stopping node transfer? | One entry, `Token::All`, which moves what a handover would. It waits for the queued messages, other than those that lack a token. | One entry per token, which is 4,000 batches for a million names. |
+| How is a firm's quota of names counted? | A counter of creations in the owner table. They all need the firm's namespace, so no concurrent delivery changes it. | Counting the table's entries: a concurrent transfer of a legacy name could then keep a signed batch from every ack. A quota per chain, which `k` nodes could exceed `k` times. |
+| Which quotas does a released committee get? | None. Its firms keep their shares of `max_producers` until a committee change adds one, and its digest and file stay as they are. | A default, which would raise the minimum budget of existing nodes. |
 
 ## Wrong guesses
 
@@ -37,3 +40,22 @@ It had O1 to O3 without snapshots, one namespace per firm, and 15 failing protoc
   with a liar that announces. Firms whose liar takes over honest chains remain exempt, as the design says.
 - **Storage tests that gave each node a new name** serialized on the namespace, and so no longer produced their concurrent batches.
 
+- **A transfer of all tokens was checked like any other.** A node that stopped twice signed a second one behind the undelivered first, which no peer
+  ever acked. The simulator's planned stops found it in about 1 of 500 seeds. It now needs no token.
+- **Requesting a token while a requirement was missing** let a client that retried at each sibling move the token in circles.
+- **A retry that waited for its original** was never woken if a handover dropped that. A reopening now wakes all sessions.
+
+## What was checked
+
+- Each mutant of O1 to O9 fails a protocol test.
+- 26 earlier reproductions of bugs with producers, recoveries and stops pass, and so do the scripts of the six closed known issues. One needed a change:
+  the consumer of `returning_node_waits_for_waiting_consumer` is now shown the late message, so its output must be read before it commits.
+- No firm has had a million names on real processes. The quota's tests use 2 to 10.
+- `scenarios/local-publishers.toml` ran only on a machine with a load average of 150, where it did not drain. How many takeovers an overload causes is unknown.
+
+## Open
+
+- **A superseded node publishes nothing until it has its backlog.** Its next batch depends on the handover, and its tokens return in a batch
+  of the sibling, which depends on all that the sibling has delivered. Clients use that sibling meanwhile.
+- **A full window and 8 pending openings** end a chain's progress, because no further opening is stored. Only a faulty sibling has caused that.
+- **A restarted node's namespace** stays with its sibling until the first unnamed producer needs it, which costs that one a move.
