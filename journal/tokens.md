@@ -39,7 +39,6 @@ It had O1 to O3 without snapshots, one namespace per firm, and 15 failing protoc
   namespace kept announcing recoveries, and so superseded each handover. A producer is now exempt only while its next token is with a forked chain, or
   with a liar that announces. Firms whose liar takes over honest chains remain exempt, as the design says.
 - **Storage tests that gave each node a new name** serialized on the namespace, and so no longer produced their concurrent batches.
-
 - **A transfer of all tokens was checked like any other.** A node that stopped twice signed a second one behind the undelivered first, which no peer
   ever acked. The simulator's planned stops found it in about 1 of 500 seeds. It now needs no token.
 - **Requesting a token while a requirement was missing** let a client that retried at each sibling move the token in circles.
