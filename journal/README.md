@@ -1,6 +1,6 @@
 # Journal
 
-One file per design decision: the problem, the options with their numbers, and what failed. Each bug has a file `bug-NAME.md`,
+One file per design decision: the problem, the options with their numbers, and what failed. Each bug has a file under [bugs](bugs/README.md),
 and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 
 | Entry | Decision |

@@ -11,7 +11,7 @@ latencies only show that nothing stopped. The liars' runs had 7 nodes in 3 regio
 | False lag reports, requests for whole chains | `flood` | All completed; 25 s |
 | Searches and snapshot requests | `conflicting_content`, `reuse_numbers`, `wrong_attestations`, `wrong_shards` | All completed; 12 s |
 | A quorum that the search misses when tips fall | `false_progress`, `ack_everything` | All completed; 10 s |
-| Many source addresses | 300 sources on the peer port | **No peer could connect:** [fixed](bug-many_sources_abort_handshakes.md) |
+| Many source addresses | 300 sources on the peer port | **No peer could connect:** [fixed](bugs/many_sources_abort_handshakes.md) |
 | Many short-lived producers | 79,000 producers, over 4,096 per segment; 1,000 conflicting retries at once | They took 1.2 s, and another client's publish 0.6 s |
 | Dense lagging filters | 1,000 on that log | Another client's publishes took 0.2 to 1.0 s; 206 MiB |
 

@@ -24,7 +24,7 @@ the absent node has reported.
 
 ## Seeds
 
-Other seeds of the distant followers' test showed [a bug](bug-follower_never_catches_up.md).
+Other seeds of the distant followers' test showed [a bug](bugs/follower_never_catches_up.md).
 
 Those of `starved_node_gives_up_relaying_before_it_falls_behind` showed a cost in latency that exceeds one network delay:
 
@@ -73,7 +73,7 @@ No other scenario of `scripts/test` limits refusals, latency, memory or disk use
 
 A rate in real time has no form that is independent of the machine. The bounds do: a second run at the full rate, with every expectation
 except `refusals`. A run of the simulator could check the rate in simulated time, though not the cost of the real code. Neither existed at
-that check. Both [were then added](bug-retention_scenario_needs_fast_machine.md).
+that check. Both [were then added](bugs/retention_scenario_needs_fast_machine.md).
 
 ### The other tests
 
@@ -108,10 +108,10 @@ that check. Both [were then added](bug-retention_scenario_needs_fast_machine.md)
 | In 7fc9b6a | Now |
 |---|---|
 | An interrupted Python `publish` queues nothing. | The application must compare `publish_count`. This changed before def3f22. |
-| A client's flood affects only itself. | It could suspend every client's unnamed producers, which is [fixed](bug-flood_suspends_other_clients.md). On a saturated link, their messages still queue behind it, as in 7fc9b6a. |
+| A client's flood affects only itself. | It could suspend every client's unnamed producers, which is [fixed](bugs/flood_suspends_other_clients.md). On a saturated link, their messages still queue behind it, as in 7fc9b6a. |
 | An honest node sends only what its own clients have published. | It may copy what a lying sibling has made up. |
 | A recovery within `f` faults needs no operator, given a sufficient budget. | With an archive that ends before the log's start, it needs an adoption. |
-| The runbook's procedure for a lost disk works for every consumer. | A filtered one [needs `--from earliest`](bug-filtered_consumer_stuck_after_lost_disk.md), which would not report a gap. No test covers that. |
+| The runbook's procedure for a lost disk works for every consumer. | A filtered one [needs `--from earliest`](bugs/filtered_consumer_stuck_after_lost_disk.md), which would not report a gap. No test covers that. |
 
 ## `check_held_space`
 
@@ -126,7 +126,7 @@ A model that did not write these changes read them. It ran nothing: no test, mut
 
 | Test | Was the old one wrong? | The replacement |
 |---|---|---|
-| `check_acked_numbers` | Outdated: a number after a conflict is now [free](bug-copy_overtakes_predecessor.md). | Weaker than that fix needs. `follows_conflict` accepts a conflict in any logged batch, even a third sibling's undelivered or dropped one. The node compares only delivered batches and its own. The filter must also require that the sender is `node`, or that the batch is the delivered one at a height within `log.delivered`. |
+| `check_acked_numbers` | Outdated: a number after a conflict is now [free](bugs/copy_overtakes_predecessor.md). | Weaker than that fix needs. `follows_conflict` accepts a conflict in any logged batch, even a third sibling's undelivered or dropped one. The node compares only delivered batches and its own. The filter must also require that the sender is `node`, or that the batch is the delivered one at a height within `log.delivered`. |
 | `returning_node_waits_for_waiting_consumer.py` | Outdated: its default case is fixed. | As strict for the lost disk. Weaker for the intact disk: `g7_returning_node_reaches_a_cursor_*` commits the cursor without a subscriber, and `full_node_shows_a_consumer_*` restarts no node. The former default case (4 nodes, 12 MiB, 45 s) must become a test that has to pass. |
 | `returning_node_compacts_its_backlog_while_another_member_is_absent` | Outdated: the node now learns the release that the test must withhold. | As strict: the same precondition, budget and assertions. |
 | `damaged_own_batch_that_no_peer_has_stops_the_node_and_a_restart_recovers` | No; the set-up moved to a function. | As strict. |
@@ -140,7 +140,7 @@ A model that did not write these changes read them. It ran nothing: no test, mut
 
 ### The proposal for `absent-member.toml` is not as strict
 
-The [proposal](bug-absent_member_exceeds_share.md) raises the budget to 224 MiB and the absence to 39 s. With `k` = 4, `m` = 2,100 and
+The [proposal](bugs/absent_member_exceeds_share.md) raises the budget to 224 MiB and the absence to 39 s. With `k` = 4, `m` = 2,100 and
 `b` = 1,000, `G` of docs/capacity.md is about 633 bytes per message and 406 per batch. The liar holds the whole run.
 
 | Calculated | Present | Proposed |

@@ -20,7 +20,7 @@ archive allow deletion". Neither the simulator nor the gRPC tests ran against th
 | Failing script | Reason |
 |---|---|
 | `old_disk_forks_id`, also with `--two-disks` | Open |
-| `slow_archive_repeats_uploads --2mbit` | [Open](bug-slow_archive_repeats_uploads.md#what-remains) |
+| `slow_archive_repeats_uploads --2mbit` | [Open](bugs/slow_archive_repeats_uploads.md#what-remains) |
 | `interrupted_calls`, `restore_partial_profile` | Their [adapted copies](changed-tests.md) pass. |
 | `orphaned_message`, also with `--equivocate`; `remove_orphans_drops_live_entry` | The set-up fails, probably because it needs a message that only one node has shown, or a forked node that resumes. |
 | `archive_retry_search_limit` | Its 460,000 producers now exceed the limit of its budget. |

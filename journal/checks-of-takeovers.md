@@ -13,7 +13,7 @@ a23ca3f and lacks 3ee8c05. The first runs on 5370518 still used its Python clien
 | 1 | After four takeovers, a sibling died between its announcement and its handover. The healthy node then refused every publish for 32 s, and next for 64 s, because its own chain had a backoff too. 5fc7d67 took at most 2.8 s. | Fixed in b7366cd: at most 3.1 s in 21 such failures |
 | 2 | An idle, healthy sibling was taken over. The other node had 30% of its producer limit, and expired an unnamed producer 20 s earlier. | Fixed in b7366cd, and retested |
 | 3 | A superseded node refuses all publishes until it has delivered the handover, and so its backlog. Behind links of 300 KB/s it refused for all of 15 s; 5fc7d67 gave a receipt after 8 s. | Remains; the guarantees now say so |
-| 4 | A producer that moves between disconnected siblings starts a takeover every few seconds. | [Open](bug-moving_producer_repeats_takeovers.md) |
+| 4 | A producer that moves between disconnected siblings starts a takeover every few seconds. | [Open](bugs/moving_producer_repeats_takeovers.md) |
 | 5 | Since 3ee8c05, a failover within 30 s of another is slower, also from a node that is paused or cut off. Three pauses 10 s apart took 1.5, 2.1 and 3.1 s, against 1.5, 1.1 and 1.1 s. | Remains; it is the [client's](../docs/client.md#publishing) damping of overload |
 
 ## Failover times

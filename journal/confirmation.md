@@ -4,10 +4,10 @@
 
 A node showed a delivery as soon as its own disk had the certificate. Votes are not repeated after an announcement or evidence, so
 that disk could be the only way to the message. Model testers found six ways to lose or reorder one:
-[announcement_voids_receipt](bug-announcement_voids_receipt.md), [evidence_voids_receipt](bug-evidence_voids_receipt.md),
-[orphaned_message](bug-orphaned_message.md), [old_disk_loses_receipt](bug-old_disk_loses_receipt.md),
-[second_content_after_disk_loss](bug-second_content_after_disk_loss.md) and
-[causal_order_after_disk_loss](bug-causal_order_after_disk_loss.md).
+[announcement_voids_receipt](bugs/announcement_voids_receipt.md), [evidence_voids_receipt](bugs/evidence_voids_receipt.md),
+[orphaned_message](bugs/orphaned_message.md), [old_disk_loses_receipt](bugs/old_disk_loses_receipt.md),
+[second_content_after_disk_loss](bugs/second_content_after_disk_loss.md) and
+[causal_order_after_disk_loss](bugs/causal_order_after_disk_loss.md).
 
 ## Decision
 

@@ -16,7 +16,7 @@ The lag is now a field of the ack, which is signed, takes the paths of the acks,
 those are not signed, so a liar could blame any node. A report lasts 300 ms beyond the ack interval, which is longer at 1,000 nodes or under a stretch.
 
 Report requests are deleted. Partners and the rotating link announce the versions of all acks, and a node pulls one that it lacks. The tests
-of [reports across a cut](bug-region_cut_withholds_receipt.md) pass unchanged.
+of [reports across a cut](bugs/region_cut_withholds_receipt.md) pass unchanged.
 
 ## Probes
 

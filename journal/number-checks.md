@@ -17,7 +17,7 @@ and the second publish began long after the first receipt.
 | Ask about the producer once per stream | A stream that stays open on a paused node still sends the second content. |
 | **That, then a lease, and a delayed receipt when the producer changes node** | Chosen: rules D6 and D7. |
 
-Only the last was built. It let siblings race, so the lease is now part of an [exclusive reservation](bug-sibling_cut_two_contents.md),
+Only the last was built. It let siblings race, so the lease is now part of an [exclusive reservation](bugs/sibling_cut_two_contents.md),
 which the new node does wait out before it sends.
 
 ## Details

@@ -1,6 +1,6 @@
 # Whether an overloaded committee drains
 
-These are single runs after the fix of [the fetch timeouts](bug-catch_up_over_limited_link.md), without a run of the old code to
+These are single runs after the fix of [the fetch timeouts](bugs/catch_up_over_limited_link.md), without a run of the old code to
 compare. 24 nodes in 8 regions and the testbed shared 4 cores of a busy machine. Payloads had 256 bytes, ranges 512 KiB and each
 disk budget 200 MiB. The load was 1,000 messages/s before and after a burst.
 
@@ -40,6 +40,6 @@ cargo run --profile simulation -p rivenhall-simulation --example relay_latency -
 | None, repeated with both fixes below | 151; 1,134 after the start | 1.75 | p99 up to 11.2 s, and back at 481 ms in second 21, without fetches from second 20 on |
 | `--liars silent --loss-per-mille 1` | 254; 1,179 | 1.4 | Back at 401 ms in second 11, without fetches from second 12 on |
 
-The simulator showed two things that sustain themselves: [a follower's lag](bug-follower_never_catches_up.md), whose second fix came after
-the other two runs, and [a detour](bug-silent_peer_toggles_detour.md). It does not limit a sender's uplink. Nothing above 24 nodes was run, so the
+The simulator showed two things that sustain themselves: [a follower's lag](bugs/follower_never_catches_up.md), whose second fix came after
+the other two runs, and [a detour](bugs/silent_peer_toggles_detour.md). It does not limit a sender's uplink. Nothing above 24 nodes was run, so the
 collapses at 64, 256 and 1,000 nodes remain unexplained.

@@ -6,7 +6,7 @@ An archive has one generation per disk, each in that disk's order. A replay divi
 a generation's batches beyond its limit. That assumed that a part of a causal order is one too, if it is closed under the headers'
 dependencies. With copies it is not: a requirement is met by either copy, and a faulty header names neither. Four corrections had
 accumulated (links of newer generations, derived links, crossing links and extended limits), and a
-[wrong order](bug-replay_misorders_after_disk_losses.md) remained.
+[wrong order](bugs/replay_misorders_after_disk_losses.md) remained.
 
 ## Options
 

@@ -6,7 +6,7 @@ With 20 ms syncs, as on a network disk, completion p50 was 288 ms at 4 nodes and
 commits in series: the sender's batch, a peer's vote, its report, and the confirmation. Two things multiplied that.
 
 - A commit waited for the running one, half a commit on average.
-- A commit with an own batch synced `sync-mark` after the segment ([why](bug-last_commit_forks_chain.md)). Every node sends, so nearly every
+- A commit with an own batch synced `sync-mark` after the segment ([why](bugs/last_commit_forks_chain.md)). Every node sends, so nearly every
   commit took two syncs. Exempting only that file from the delay gave 138 to 143 ms.
 
 ## What one sync cannot do
@@ -70,7 +70,7 @@ records. A file is overwritten only once a durable proof covers its copy.
 **No old copy returns.** A copy beyond a torn record has valid tags for its offsets. A start therefore removes all copies durably, after it
 has synced the segment and the mark, and before the first commit.
 
-**A backup** with `--restored` drops what no proof covers, also if it came from a copy ([why](bug-backup_holds_unsynced_vote.md)).
+**A backup** with `--restored` drops what no proof covers, also if it came from a copy ([why](bugs/backup_holds_unsynced_vote.md)).
 
 The earlier limit stays, for a longer time: a power loss together with damage to votes that no proof covers yet can pass for an interrupted
 write. That is now the commits of up to two syncs of the segment, instead of the last one.

@@ -207,7 +207,7 @@ together five times, and all 750,000 messages completed.
 
 ## The ready round, reservations and the closing batch together
 
-At 2cd4b9d, the seeds of CI were stopped after 686 had passed. Seed 293 failed, through [an error in a check](bug-simulator_forgets_clock_jump.md).
+At 2cd4b9d, the seeds of CI were stopped after 686 had passed. Seed 293 failed, through [an error in a check](bugs/simulator_forgets_clock_jump.md).
 The other runs used the code of d3974c1, with one added line of diagnostic output, on an overloaded machine.
 
 | Seeds | Passed | Other |

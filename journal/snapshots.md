@@ -112,4 +112,4 @@ committed. The warning therefore showed until they did, and after a restart befo
 Saving the heights would leave a window after the installation. A node that misses shards now keeps polling for offers
 instead, and the search for missing shards ignores its own consumers.
 
-The exception to stability, and floors as claims, were [removed later](bug-successive_disk_losses.md).
+The exception to stability, and floors as claims, were [removed later](bugs/successive_disk_losses.md).

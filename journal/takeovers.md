@@ -8,10 +8,10 @@ Only a node itself could decide its chain. Each consequence had got a mechanism 
 
 | A sibling | Blocked | Earlier remedy |
 |---|---|---|
-| Announces a recovery, and stays away | The producers of its acked batches | [Copies](bug-recovering_sibling_blocks_producer.md) in another chain, which put an honest node's ID on a liar's message |
-| Has forked its chain | The release of its firm's fingerprints | A [closing batch](bug-old_disk_stops_firm.md), if the operator restarted that node |
+| Announces a recovery, and stays away | The producers of its acked batches | [Copies](bugs/recovering_sibling_blocks_producer.md) in another chain, which put an honest node's ID on a liar's message |
+| Has forked its chain | The release of its firm's fingerprints | A [closing batch](bugs/old_disk_stops_firm.md), if the operator restarted that node |
 | Is dead | The same; and a failover, until its lease expired | None |
-| Crashes with an unsent batch | Nothing, but the batch became a [second content](bug-unsent_batch_two_contents.md) | None |
+| Crashes with an unsent batch | Nothing, but the batch became a [second content](bugs/unsent_batch_two_contents.md) | None |
 
 One opening by a sibling settles all four. It replaced `closure.rs`, `resumption.rs`, the republisher, its query of the log and its fetch.
 

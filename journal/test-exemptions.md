@@ -28,6 +28,6 @@ The run of 21 minutes was not repeated, and says nothing about this build.
 
 | Failure | Finding |
 |---|---|
-| [`DISK_FULL` after a return](full-after-return.md) | Two causes have evidence, and the third only a calculation. The scenario was not run for this check. A fourth cause of a full returning node, below 7 nodes, is [now fixed](bug-late_message_blocks_catch_up.md). |
+| [`DISK_FULL` after a return](full-after-return.md) | Two causes have evidence, and the third only a calculation. The scenario was not run for this check. A fourth cause of a full returning node, below 7 nodes, is [now fixed](bugs/late_message_blocks_catch_up.md). |
 | [559 MiB in the soak](producer-state.md#memory-in-the-soak) | Unconfirmed. The failure was never reproduced, and the soak was not repeated. |
 | [An archived certificate reported as deleted](simulator.md) | The fix in 24de592 covers the reader of certificates, and has a test. No seed of the failure is on record, so the cause is likely and cannot be confirmed. |

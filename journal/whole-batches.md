@@ -16,7 +16,7 @@ socket, and 9% and 35% over TLS. It had no filters, permissions or hiding of cop
 | Whole bodies, with the ranges to hide | Rejected: a client would receive messages that it may not read, and the salt that protects them |
 | TLS over the Unix socket | Served to any gRPC library. It keeps the encryption and its copies |
 | The user ID as the only credential | Rejected: it would be a second list of permissions, without expiry or revocation |
-| **The usual handshake, and then cleartext** | Chosen. A user ID inside TLS binds it to the socket ([bug](bug-cleartext_read_as_tls.md)) |
+| **The usual handshake, and then cleartext** | Chosen. A user ID inside TLS binds it to the socket ([bug](bugs/cleartext_read_as_tls.md)) |
 
 A run is shared only if it is at least half of its body, so a stalled subscriber retains at most twice its quota. An unfiltered batch
 that fits needs no pass over its messages.

@@ -2,7 +2,7 @@
 //!
 //! No later record proves that the last commit was synced. Without this file, damage to that commit
 //! or a truncated segment would pass for an interrupted write (see
-//! `journal/bug-last_commit_forks_chain.md`).
+//! `journal/bugs/last_commit_forks_chain.md`).
 
 use std::sync::Arc;
 

@@ -219,7 +219,7 @@ fn o7_node_reports_a_forked_chain_only_if_it_has_not_recovered_since_the_fork() 
     }
 }
 
-/// An open bug: `journal/bug-old_disk_stops_firm.md`. Three of six peers have acked each branch.
+/// An open bug: `journal/bugs/old_disk_stops_firm.md`. Three of six peers have acked each branch.
 #[test]
 #[should_panic(expected = "the sibling stops")]
 fn forked_chain_without_a_majority_stops_firm() {

@@ -345,7 +345,7 @@ fn d4_small_peer_acks_a_bounded_number_of_new_producers_of_a_stalled_chain() {
     assert_eq!(counts, [300, 300, 300, 0]);
 }
 
-/// An open bug: `journal/bug-new_producer_waits_for_large_peer.md`.
+/// An open bug: `journal/bugs/new_producer_waits_for_large_peer.md`.
 #[test]
 #[should_panic(expected = "the chain waits for node 2")]
 fn new_producer_waits_for_large_peer() {
@@ -387,7 +387,7 @@ fn d4_signed_producer_beyond_every_peers_limit_is_acked_within_the_total_quota()
     assert!(is_signed_producer_delivered(5 << 20));
 }
 
-/// An open bug: `journal/bug-upgrade_producers_block_chain.md`.
+/// An open bug: `journal/bugs/upgrade_producers_block_chain.md`.
 #[test]
 #[should_panic(expected = "the chain waits for larger budgets")]
 fn upgrade_producers_block_chain() {

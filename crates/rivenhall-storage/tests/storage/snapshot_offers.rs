@@ -474,7 +474,7 @@ fn g5_release_proof_with_altered_heights_allows_no_skip() {
     }));
 }
 
-/// An open bug: `journal/bug-liar_holds_snapshot.md`. Only node 0 has abandoned the silent liar.
+/// An open bug: `journal/bugs/liar_holds_snapshot.md`. Only node 0 has abandoned the silent liar.
 /// With the lost disk, there are `f + 1` faults.
 #[test]
 #[should_panic(expected = "a liar blocks the snapshot")]
