@@ -38,6 +38,7 @@ is on a line that it did not get. Afterwards each firm without a liar must publi
 |---|---|---|
 | dab7287 | 1 to 17, with lines of 500 bytes | No violation |
 | 3cfedf2 | 18 to 41 | No violation |
+| 0db5919a | 42 to 57 | No violation |
 
 Seeds 2 to 41 had 75,158 receipts, 32,350 refused lines and 522 faults, of which 104 were empty disks or backups. In 20 of them, a sibling lied in up to three ways. The check itself was not
 tested against a mutant, and no seed changed the committee.

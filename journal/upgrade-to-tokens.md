@@ -79,6 +79,7 @@ absent node, restarts, and a backup or an empty disk. Two batches under one numb
 | `upgrade_under_load.py`, seeds 1 to 20 | The binaries of 5fc7d67 are killed under 6 or 9 publishers of 2,000 messages a second, which keep running. Every message is shown once, in order and as its receipt says. |
 
 In those 20 runs, a debug build on four shared cores was ready 0.7 to 2.9 s after its start, also with a backup or an empty disk. With an absent node it took 5.0 and 5.3 s: 2 s for S2, and 2 s until the takeover.
+Six more runs passed on a release build of 0db5919a, with seeds 13, 19 and 21 to 24. At a load average above 100, an absent node then cost 5.6 to 7.7 s.
 
 Each clause has a mutant, and a test of `upgrade.rs` detects each. The 48 default schedules also found these by themselves:
 
