@@ -219,3 +219,30 @@ its batches, which waited in its own output for their exits. So every region saw
 | A congested node's pulls of delivered heights take credit | 22 | **6,900** |
 
 Exempting such a sender from the thinning of acks gained nothing consistent (6,600 after the third row, and 5,900 after the fourth with a larger lag), and neither did halving the queue that the credit allows.
+
+## Against the goals
+
+[`measure_goals.sh`](../experiments/dissemination/measure_goals.sh) at a0c40f9f, one simulated run per row: 64 nodes and 50,000 messages a second. Cells are the p99 in ms at the 90th percentile node.
+
+| Case | Goal | Worst second | Last second | Bytes across regions, last second |
+|---|---|---|---|---|
+| No fault | 450 | 379 | 376 | 7.7 |
+| A jump from idle | 1,000 | 381 | 380 | 7.6 |
+| 1 node paused for 3 s | Within 10% | **557** | 365 | 7.8 |
+| 3 nodes with 1 core for 3 s | | 558 | 371 | 7.9 |
+| 21 silent; with 0.1% loss | 750; 1,000 | **1,247; 1,307** | 494; 497 | 5.1; 8.7 |
+| 21 dropping liars; with 0.1% loss | 750; 1,000 | **921**; 938 | 409; 413 | 9.1; 17.4 |
+| 13 such liars, 0.05% loss, a region paused for 5 s: the last of the other nodes | 1,500 | 888 | 417 | 18.3 |
+| 100,000/s for 10 s | Drains in 5 s | 395 | 363 | 7.6 |
+
+On the fifth set of real machines, 0db5919a had a steady p99 of 554 ms at half of the subscribers and 639 ms at 90%, and 9.0 times the payload crossed regions.
+
+What stands in the way:
+
+- **The onset of a fault** costs a repair delay and a round trip to another region, and again for each faulty peer that is asked. Every goal holds once the paths have moved.
+- **A returning region** is not current within twice its absence: 10 s after its return, its last node was still 6 s behind. That run precedes the repetition of a blocking range request.
+- **Real machines with pauses still get 2 to 14 MB/s twice inside their region.** Probably they read a neighbor's announcement before the entry's push. Delaying those announcements by one round is untried.
+- **`regions-32` misses 343 ms.** On a quiet machine its p99 was 402 ms, 361 with intervals of 20 ms (27% more CPU), and 345 without wake-up moderation too (45% more).
+- **The code is not shorter.** It has 4578 lines against the relays' 3,902, and 60 constants against 85, counted without unit tests over dissemination, fetching, the peer table and their frames.
+  The lag verdict that postponement needs and the pacer's stretch remain. The next cuts are the ack puller, if acks were pushed along a tree and repaired only by subscription, and the scheduler's wait for busy peers.
+- **Credit is a time, and subscriptions have no byte budget.** Their bound is one more copy of the stream.

@@ -104,7 +104,7 @@ cargo run --profile simulation -p rivenhall-simulation --example liar_latency --
 
 These short runs include the search for a relay, in which each nearer liar that ignores requests costs
 its round trip and about 90 ms. Liars that keep changing their victims can cause that search again.
-Liars can also [fake congestion or loss](../docs/relays.md#limits).
+Liars can also [fake congestion or loss](../docs/dissemination.md#limits).
 
 ## 21 liars among regional relays
 

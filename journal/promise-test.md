@@ -45,7 +45,7 @@ nodes connected. At the end no honest node's `status` counted a rejected message
 | A `file://` archive had payloads with mode 0644 in directories with mode 0755 | Rereading "use the store's encryption" | Fixed in 8699582 |
 | `subscribe --consumer` into a pipe committed 100 lines, of which the reader took one | Rereading "a line in a pipe counts as written" | b1965d9 commits only what has left the pipe. Lines that the reader has taken still count: with `cat` before `head`, all are committed |
 | After a node and its client shared a clock 8 days ahead, the node refused every new unnamed producer, also with the clock corrected | libfaketime. The schedule's jumps of up to 40 s are too short, and move no client's clock | 50cbdb8 has the client replace the name |
-| After run 3, 6 of 14 honest nodes warned of missing shards, the first for over 8 minutes | Liar 15 stopped delivering at 664 s. The six are exactly the nodes that got an empty disk after that | Open. It is the first case of [missing shards](../docs/relays.md#missing-shards): one liar keeps every replaced disk counted as lost |
+| After run 3, 6 of 14 honest nodes warned of missing shards, the first for over 8 minutes | Liar 15 stopped delivering at 664 s. The six are exactly the nodes that got an empty disk after that | Open. It is the first case of [missing shards](../docs/dissemination.md#missing-shards): one liar keeps every replaced disk counted as lost |
 
 The first three were repeated on a build with those commits, with the stated outcomes.
 
