@@ -1,6 +1,8 @@
 # Membership changes
 
-**State: the product changes limits (M1 to M6, M10).** The other rules are model-checked, and not built.
+**State: the product changes limits, and nodes join, leave and are sealed.** `docs/rules.md` has those rules. M7 and M9 there are not
+the model-checked ones below, and are [only argued](#seals-without-endorsements). Retirement (M8), stale certificates (M14) and observers are not built,
+and neither is the replacement of a governance key.
 
 ## Problem
 
@@ -261,6 +263,43 @@ EPYC, five alternating runs of five repetitions each gave a median of 0.078 for 
 
 The first random test of M4 delivered ballots uniformly, and passed without the carry-over rule. It detects that mutant now that it
 prefers recent ballots and announces an attempt every third step.
+
+**An absent node deadlocked the cluster.** It confirmed only with reports of its own epoch, which its peers had left, and M6 needs it to cover their newest tips.
+With a backlog above its disk budget, its consumers saw nothing, so nothing was released and it never entered. It now counts the reports of the latest epoch. Its own delivery is one of
+them, because every ack that it will sign in that epoch covers it.
+
+**Full disks kept nodes out of the next epoch.** Each sender's final ack named a pending batch that a peer's share (G6) kept out. Entering now has a recovery's exemptions.
+That was not enough where the disks had no space for those batches at all, and the holder returned empty: no node was in the next epoch, so it confirmed and released nothing. B9 now also counts
+final acks if the voters have not changed. If they have, the way out is to remove or abandon the holder.
+
+## Joining and leaving
+
+- **A learner is an ordinary node on an empty disk.** It recovers and signs acks, which no rule counts. So its release and its lag reach its peers
+  without another frame, and its promotion is an ordinary entry. Nobody retains data for it, or any firm could fill all disks with a learner that never starts.
+- **The committee file carries the history.** A joiner must know its own epoch before it opens its store, and a new firm's client its authority. Learning
+  both from the first peer would have needed a second transport and a second stored file. The entries of added nodes stay editable, for addresses and authorities.
+- **Tables grow in place.** Rebuilding the replica at a change would have dropped its sessions and the links' sequence numbers.
+- **What a later epoch adds has no entry until a batch changes it.** Peers attest owners and producers byte by byte, and may know different epochs. So an added node's
+  namespace, a firm's first table and an heir's tokens are all implied. A batch is judged by the seals and siblings of its own epoch.
+  A firm that gains its first sibling counts its `name_quotas` from zero again.
+- **The firm's expiry time ignores an added chain without a batch.** Otherwise it would fall to zero at different positions on different nodes, and the learner would
+  never get `f+1` equal snapshots.
+- **Shards are not recoded.** A quorum of other voters says nothing about who holds a range's shards, so compaction stops at a range from before a change of voters.
+
+## Seals without endorsements
+
+The modelled seal needs endorsements of a removed chain's tips, and retirements. Both are new signed statements, each with its own recovery rule. The
+product instead seals what is *delivered*, and asks every voter.
+
+A voter that records an approved seal stops delivering at its end, and says so. A node accepts only when all voters have said so, within the end and
+with the chain settled. So no honest voter that was asked has delivered, reported or shown anything beyond, and none will. A node resumes only if `f+1` voters claim more, which
+includes one that was asked and has not agreed. Absent voters count towards `f`. One of them may have shown a batch from a hidden certificate, and then halts.
+
+The price is liveness: a seal needs operators if a batch appears meanwhile, or if a voter is silent. Two failures shaped it:
+
+- The simulator showed that an abandoned seal stops its chain for good, and with it a sibling's closing handover. Nothing short of a later approved change proves it undecided.
+- With the absent voters inside the change, one liar could have blocked all governance. It answers one node, which accepts, and is then silent. M4 makes every
+  later attempt repeat that change. They are now part of the proposal, so the next attempt can name the liar.
 
 ## Rejected alternatives
 

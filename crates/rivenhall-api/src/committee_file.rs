@@ -3,8 +3,12 @@
 use std::collections::HashMap;
 use std::hash::Hash;
 use std::path::Path;
+use std::sync::Arc;
 
-use rivenhall_protocol::{Committee, CommitteeError, Limits, Member, NodeId, PublicKey};
+use rivenhall_protocol::{
+    AddedNode, Change, Committee, CommitteeError, EncodedHistory, GovernanceError, Limits, Member,
+    NodeId, PublicKey,
+};
 use rustls::RootCertStore;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +26,9 @@ const MAX_AUTHORITY_COUNT: usize = 8;
 pub struct CommitteeFile {
     /// [`Committee::FORMAT`], or `None` if a release without producer ownership has created the file.
     pub format: Option<u32>,
+    /// M1: proves the firms and nodes that later epochs have added. `limits` are those of epoch 0.
+    #[serde(default, skip_serializing_if = "EncodedHistory::is_empty")]
+    pub history: EncodedHistory,
     #[serde(default, serialize_with = "serialize_limits")]
     pub limits: Limits,
     pub firms: Vec<FirmEntry>,
@@ -93,6 +100,12 @@ pub enum CommitteeFileError {
          publish as the other; give each firm its own certificate authority"
     )]
     SharedAuthority { first: String, second: String },
+    #[error("history does not continue the committee that the other entries describe: {0}")]
+    History(#[from] GovernanceError),
+    #[error(
+        "the entry of {0} differs from what history has added; run `rivenhall committee fetch`"
+    )]
+    AddedEntry(String),
     #[error(transparent)]
     Committee(#[from] CommitteeError),
 }
@@ -128,23 +141,92 @@ impl CommitteeFile {
         save_toml(path, self)
     }
 
-    /// Validates every field and returns the committee.
+    /// Validates every field, and returns the committee of the latest epoch in the file.
     pub fn committee(&self) -> Result<Committee, CommitteeFileError> {
         self.validate_nodes()?;
         self.validate_firms()?;
-        let members = self
-            .nodes
+        let successions = self.history.decode()?;
+        let changes = successions.iter().map(|succession| &succession.change);
+        let added_count = changes.map(|change| change.learners.len()).sum();
+        let nodes = &self.nodes[..self.nodes.len().saturating_sub(added_count)];
+        let members = nodes
             .iter()
             .map(|node| Member { firm: node.firm.clone(), public_key: node.public_key });
+        let firms =
+            self.firms.iter().filter(|firm| nodes.iter().any(|node| node.firm == firm.name));
+        let keys = firms.filter_map(|firm| Some((firm.name.clone(), firm.governance_key?)));
         let (members, limits) = (members.collect(), self.limits.clone());
-        let committee = match self.format {
+        let genesis = match self.format {
             Some(Committee::FORMAT) => Committee::new(members, limits)?,
             Some(format) => return Err(CommitteeFileError::UnknownFormat(format)),
             None => Committee::new_legacy(members, limits)?,
         };
-        let keys =
-            self.firms.iter().filter_map(|firm| Some((firm.name.clone(), firm.governance_key?)));
-        Ok(committee.with_governance_keys(keys.collect())?)
+        let genesis = genesis.with_governance_keys(keys.collect())?;
+        let committee = Arc::new(genesis).verify_history(&successions)?;
+        self.validate_members(&committee)?;
+        Ok(Arc::unwrap_or_clone(committee))
+    }
+
+    /// Adds the history of `committee`, and the entries that the file lacks. It validates nothing.
+    pub fn with_history(&self, committee: &Committee) -> Self {
+        let mut file = Self { history: EncodedHistory::new(committee), ..self.clone() };
+        committee.list_changes().for_each(|change| file.add_entries(change));
+        file
+    }
+
+    /// An entry that the file has may be newer than `change`, so it stays.
+    pub fn add_entries(&mut self, change: &Change) {
+        for (name, added) in &change.added_firms {
+            if self.firms.iter().all(|firm| firm.name != *name) {
+                let (ca_certificate, governance_key) =
+                    (added.ca_certificate.clone(), Some(added.governance_key));
+                self.firms.push(FirmEntry { name: name.clone(), ca_certificate, governance_key });
+            }
+        }
+        self.firms.sort_by(|left, right| left.name.cmp(&right.name));
+        for AddedNode { id, firm, public_key, region, peer_address } in
+            change.learners.iter().cloned()
+        {
+            if self.get_node(id).is_none() {
+                self.nodes.push(NodeEntry { id, firm, region, peer_address, public_key });
+            }
+        }
+    }
+
+    /// Checks every entry against `committee`, which may be a preview.
+    pub fn validate_entries(&self, committee: &Committee) -> Result<(), CommitteeFileError> {
+        self.validate_nodes()?;
+        self.validate_firms()?;
+        self.validate_members(committee)
+    }
+
+    fn validate_members(&self, committee: &Committee) -> Result<(), CommitteeFileError> {
+        let is_different = |node: &&NodeEntry| {
+            !committee.contains(node.id)
+                || (committee.firm_name(node.id), committee.public_key(node.id))
+                    != (&node.firm, node.public_key)
+        };
+        if let Some(node) = self.nodes.iter().find(is_different) {
+            return Err(CommitteeFileError::AddedEntry(format!("node {}", node.id)));
+        }
+        let has_other_key = |firm: &&FirmEntry| {
+            firm.governance_key
+                .is_some_and(|key| committee.governance_keys().get(&firm.name) != Some(&key))
+        };
+        if let Some(firm) = self.firms.iter().find(has_other_key) {
+            return Err(CommitteeFileError::AddedEntry(format!("firm {:?}", firm.name)));
+        }
+        // A successor may run at the address of the node that it replaces.
+        let members = self.nodes.iter().filter(|node| committee.is_member(node.id));
+        let addresses = members.map(|node| (node.peer_address.to_lowercase(), node));
+        find_duplicate(addresses).map_or(Ok(()), |(first, second)| {
+            let address = second.peer_address.clone();
+            Err(CommitteeFileError::DuplicateAddress {
+                first: first.id,
+                second: second.id,
+                address,
+            })
+        })
     }
 
     pub fn get_node(&self, node: NodeId) -> Option<&NodeEntry> {
@@ -175,15 +257,7 @@ impl CommitteeFile {
             validate_address(&entry.peer_address)
                 .map_err(|cause| CommitteeFileError::InvalidAddress { node, cause })?;
         }
-        let addresses = self.nodes.iter().map(|node| (node.peer_address.to_lowercase(), node));
-        find_duplicate(addresses).map_or(Ok(()), |(first, second)| {
-            let address = second.peer_address.clone();
-            Err(CommitteeFileError::DuplicateAddress {
-                first: first.id,
-                second: second.id,
-                address,
-            })
-        })
+        Ok(())
     }
 
     fn validate_firms(&self) -> Result<(), CommitteeFileError> {

@@ -125,6 +125,11 @@ impl Connector {
         &self.committee
     }
 
+    /// The path of the profile's committee file.
+    pub fn committee_path(&self) -> &Path {
+        &self.profile.committee
+    }
+
     /// The firm of the client and of all its endpoints.
     pub fn firm(&self) -> &str {
         &self.firm

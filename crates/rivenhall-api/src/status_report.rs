@@ -73,6 +73,8 @@ pub struct MemberReport {
     pub node: NodeId,
     pub firm: String,
     pub region: String,
+    /// `voter`, `learner`, `removed` or `sealed`.
+    pub role: String,
     pub version: Option<String>,
     pub wire_version: Option<u32>,
     /// `self`, `connected` or `disconnected`.
@@ -117,6 +119,7 @@ impl StatusReport {
                 node,
                 firm: committee.firm_name(node).to_owned(),
                 region: member.region.clone(),
+                role: member.role.clone(),
                 version: Some(member.version.clone()).filter(|it| !it.is_empty()),
                 wire_version: Some(member.wire_version).filter(|&it| it > 0),
                 connection: describe_connection(&status, member.node),
@@ -232,6 +235,15 @@ impl StatusReport {
 }
 
 impl MemberReport {
+    pub fn is_voter(&self) -> bool {
+        self.role == "voter"
+    }
+
+    /// Whether the node should be running.
+    pub fn is_member(&self) -> bool {
+        self.is_voter() || self.role == "learner"
+    }
+
     /// True for the answering node too.
     pub fn is_connected(&self) -> bool {
         self.connection != "disconnected"

@@ -44,7 +44,9 @@ impl Client {
         let client = Self { connector, observed: ObservedCursor::default(), pool, first_node };
         match client.call_any_node(Duration::ZERO, request_availability).await {
             Err(error) if !error.is_temporary() => return Err(error),
-            Ok((_, status)) if status.decided_epoch > 0 => client.update_committee().await,
+            Ok((_, status)) if status.decided_epoch > client.committee().epoch() => {
+                client.update_committee().await
+            }
             _ => {}
         }
         Ok(client)
@@ -85,6 +87,7 @@ impl Client {
             connection.get_status(proto::GetStatusRequest::default()).await
         };
         let (_, status) = self.call_any_node(Duration::MAX, request_status).await?;
+        self.resolve_sender(status.members.last().map(|member| member.node)).await;
         Ok(status)
     }
 
@@ -105,6 +108,7 @@ impl Client {
     /// Returns the certificate of message `id`, verified against the committee, from the first
     /// node that has delivered the message. Each node that responds gets 48 s to read its archive.
     pub async fn get_certificate(&self, id: MessageId) -> Result<MessageCertificate, Error> {
+        self.resolve_sender(Some(id.sender.0.into())).await;
         Cursor::from_iter([id]).validate(self.committee())?;
         let request_certificate = move |mut connection: GrpcClient| async move {
             connection.get_certificate(proto::GetCertificateRequest { id: Some(id.into()) }).await

@@ -66,7 +66,10 @@ impl Client {
         name: ConsumerName,
         timeout: Duration,
     ) -> Result<Consumer, Error> {
-        if self.node_ids().len() < self.committee().get_firm_nodes(self.firm()).len() {
+        let firm_nodes = self.committee().get_firm_nodes(self.firm()).iter();
+        if self.node_ids().len()
+            < firm_nodes.filter(|&&node| self.committee().is_member(node)).count()
+        {
             tracing::warn!(
                 %name,
                 "the profile lacks some of the firm's nodes; they get no commit, and keep every \

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use rivenhall_api::{GrpcClient, proto};
 use rivenhall_protocol::{Ballot, Committee, GovernanceError, GovernanceReport};
 use tokio::time::Duration;
@@ -11,13 +13,46 @@ use crate::{Client, Error};
 impl Client {
     /// Returns the report of the first node that responds, and the committee that it concerns.
     pub async fn get_governance(&self) -> Result<(GovernanceReport, Arc<Committee>), Error> {
-        self.request_report(proto::GetGovernanceRequest { history_only: false }).await
+        let request = proto::GetGovernanceRequest { history_only: false };
+        let call =
+            |mut connection: GrpcClient| async move { connection.get_governance(request).await };
+        let (node, response) = self.call_any_node(Duration::MAX, call).await?;
+        self.verify_report(&response).map_err(|cause| Error::new_invalid_response(node, cause))
     }
 
-    /// M14: fetches and verifies the changes of the committee.
+    /// M14: fetches and verifies the changes of the committee. Any node may lag, so it asks all, until one
+    /// has a later epoch. After a failure, the caller reports what it has failed to verify.
     pub(crate) async fn update_committee(&self) {
-        // After a failure, the caller reports what it has failed to verify.
-        let _ = self.request_report(proto::GetGovernanceRequest { history_only: true }).await;
+        let epoch = self.committee().epoch();
+        let request = proto::GetGovernanceRequest { history_only: true };
+        let call =
+            &|mut connection: GrpcClient| async move { connection.get_governance(request).await };
+        let calls = self
+            .select_each_node()
+            .into_iter()
+            .map(|mut it| async move { it.call_without_failover(call).await });
+        let mut responses = FuturesUnordered::from_iter(calls);
+        while self.committee().epoch() == epoch
+            && let Some(response) = responses.next().await
+        {
+            let _ = response.map(|response| self.verify_report(&response));
+        }
+    }
+
+    /// M11: a later epoch may have added the sender of a message.
+    pub(crate) async fn resolve_sender(&self, max_sender: Option<u32>) {
+        if max_sender.is_some_and(|sender| sender as usize >= self.committee().size()) {
+            self.update_committee().await;
+        }
+    }
+
+    /// The highest `max_payload_bytes` of any epoch. If `payload_bytes` exceeds it, this first asks a node
+    /// whether a new epoch has raised it.
+    pub async fn resolve_payload_limit(&self, payload_bytes: usize) -> usize {
+        if payload_bytes > self.committee().max_limits().max_payload_bytes {
+            self.update_committee().await;
+        }
+        self.committee().max_limits().max_payload_bytes
     }
 
     /// Repeats a failed `verify` if the committee has changed.
@@ -36,20 +71,19 @@ impl Client {
         result
     }
 
-    async fn request_report(
+    fn verify_report(
         &self,
-        request: proto::GetGovernanceRequest,
-    ) -> Result<(GovernanceReport, Arc<Committee>), Error> {
-        let call =
-            |mut connection: GrpcClient| async move { connection.get_governance(request).await };
-        let (node, response) = self.call_any_node(Duration::MAX, call).await?;
-        let verify_report = || -> Result<_, GovernanceError> {
-            let report = GovernanceReport::decode(&response.report)?;
-            let committee = report.verify(self.committee())?;
-            self.connector.committee().advance_to(&committee);
-            Ok((report, committee))
-        };
-        verify_report().map_err(|cause| Error::new_invalid_response(node, cause))
+        response: &proto::GetGovernanceResponse,
+    ) -> Result<(GovernanceReport, Arc<Committee>), GovernanceError> {
+        let report = GovernanceReport::decode(&response.report)?;
+        let committee = report.verify(self.committee())?;
+        self.connector.committee().advance_to(&committee);
+        Ok((report, committee))
+    }
+
+    /// The path of the profile's committee file.
+    pub fn committee_path(&self) -> &std::path::Path {
+        self.connector.committee_path()
     }
 
     /// Gives `ballots` to the first node that responds. It stores all or none, and tells its peers.

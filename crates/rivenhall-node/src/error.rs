@@ -43,6 +43,11 @@ pub enum NodeError {
         "the node's threads did not stop within {0:?}; check whether its disk or archive hangs"
     )]
     ShutdownTimeout(std::time::Duration),
+    #[error(
+        "the node has delivered messages of node {0} beyond the seal of that chain, which no other \
+         node will deliver; reverse their effects, and follow \"Lost disk\" in the runbook"
+    )]
+    PassedSeal(rivenhall_protocol::NodeId),
     #[error("{}", Phase::Halted)]
     Halted,
     #[error("the node's {0} task panicked, which is a defect; report it with the log")]

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use hex::FromHex;
 use rivenhall_api::tls::{get_node_tls_name, load_certificate_chain, load_matching_key};
 use rivenhall_api::{CommitteeFile, load_toml, read_text};
-use rivenhall_protocol::{Committee, InvalidInput, SigningKey};
+use rivenhall_protocol::{Committee, InvalidInput, Phase, SigningKey};
 
 use crate::certificate::{get_expiry_time, verify_server_usage};
 use crate::config::NodeConfig;
@@ -17,6 +17,7 @@ use crate::peer::PeerTls;
 use crate::trust::Trust;
 
 pub(crate) struct Identity {
+    /// The latest one in the committee file.
     pub(crate) committee: Arc<Committee>,
     pub(crate) regions: Vec<String>,
     pub(crate) signing_key: SigningKey,
@@ -30,12 +31,16 @@ impl Identity {
         let committee = Arc::new(committee);
         let Some(own_firm) = committee_file.get_firm(node) else {
             let rule = format!(
-                "{} has only nodes 0 to {}",
+                "{} has only nodes 0 to {}; a node that was added later needs the file from `rivenhall committee fetch`",
                 config.committee.display(),
                 committee.size() - 1
             );
             return Err(InvalidInput::new("node_id", node, rule).into());
         };
+
+        if committee.is_removed(node) {
+            return Err(InvalidInput::new("node_id", node, Phase::Removed.to_string()).into());
+        }
 
         let signing_key = load_signing_key(&config.signing_key)?;
         let (actual, expected) = (signing_key.public_key(), committee.public_key(node));
@@ -53,10 +58,7 @@ impl Identity {
             let reason = format!("expected the private key of tls.certificate: {error}");
             NodeError::from_credential("tls.key", &config.tls.key, reason)
         };
-        let firm_roots = (committee_file.firms.iter())
-            .map(|firm| Ok((firm.name.clone(), firm.parse_root_store()?)))
-            .collect::<Result<_>>()?;
-        let peer_tls = PeerTls::new(committee.clone(), firm_roots, chain.clone(), key.clone_key())
+        let peer_tls = PeerTls::new(committee_file.clone(), &committee, chain.clone(), &key)
             .map_err(create_key_error)?;
         let own_roots = own_firm.parse_root_store()?;
         let verified = (peer_tls.verify_node(node, &chain))
@@ -77,9 +79,7 @@ impl Identity {
         warn_if_exposed(&config.tls.key);
 
         let regions = committee_file.nodes.iter().map(|entry| entry.normalize_region()).collect();
-        let peer_addresses =
-            committee_file.nodes.into_iter().map(|entry| entry.peer_address).collect();
-        let trust = Trust { peer_addresses, peer_tls, client_tls, own_chain: chain, expires_at };
+        let trust = Trust { peer_tls, client_tls: client_tls.into(), own_chain: chain, expires_at };
         Ok(Self { committee, regions, signing_key, trust })
     }
 }

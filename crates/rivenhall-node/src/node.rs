@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rivenhall_protocol::{Committee, NodeId, RefusalReason, Replica};
+use rivenhall_protocol::{Committee, NodeId, RefusalReason, Replica, SharedCommittee};
 use rivenhall_storage::{
     Maintainer, OsFileSystem, StoreReader, format_store, open_store, prepare_store,
 };
@@ -48,6 +48,16 @@ pub(crate) fn format_data_directory(
     Ok(format_store(Arc::new(OsFileSystem::create(path)?), committee, node, rand::random())?)
 }
 
+/// The transport follows the log, so that the replica and the store know every peer that connects.
+async fn follow_membership(engine: EngineHandle, committee: SharedCommittee, trust: SharedTrust) {
+    let mut epochs = engine.watch_epochs();
+    while epochs.changed().await.is_ok() {
+        let (_, entered_epoch) = *epochs.borrow_and_update();
+        trust.handle_committee(&committee, entered_epoch);
+    }
+    std::future::pending().await
+}
+
 /// A node that runs on the current Tokio runtime. Dropping it stops it in the background.
 pub struct Node {
     supervisor: Supervisor,
@@ -76,16 +86,18 @@ impl Node {
             let identity = Identity::load(&config)?;
             let options = config.storage.to_options(&identity.committee)?;
             let file_system = Arc::new(OsFileSystem::create(&config.storage.data_directory)?);
-            let committee = identity.committee.clone();
+            let committee =
+                identity.committee.find_admission(node).expect("it is a member").clone();
             let is_restored = config.storage.is_restored;
             prepare_store(file_system.clone(), &committee, node, rand::random(), is_restored)?;
             Ok((identity, open_store(file_system, committee, node, options)?))
         });
         let (identity, (state, writer, store)) =
             recovery.await.map_err(|_| NodeError::Panicked("recovery"))??;
-        let Identity { regions, signing_key, trust, .. } = identity;
+        let Identity { committee: file_committee, regions, signing_key, trust } = identity;
         let committee = store.committee().clone();
         let (committee_digest, trust) = (committee.genesis_digest(), SharedTrust::new(trust));
+        trust.handle_committee(&committee, state.entered_committee().epoch());
         let ports = Ports::bind(listen, ConnectionLimits::from_process_limit(committee.size())?)?;
         let peer_socket = ports.peer.get_socket().expect("it has just been bound");
 
@@ -104,7 +116,6 @@ impl Node {
         let transport = TransportConfig {
             committee: committee.clone(),
             node,
-            is_remote: regions.iter().map(|region| *region != regions[node.index()]).collect(),
             socket_options: SocketOptions::new(&start_config.network, &peer_socket)?,
             endpoint: Endpoint::new(&start_config, &regions).into(),
             trust: trust.clone(),
@@ -117,6 +128,7 @@ impl Node {
         settings.has_archive = start_config.archive.is_some();
         settings.consumers = start_config.list_consumers();
         let mut replica = Replica::new(state, signing_key, settings, rand::random());
+        replica.handle_history(&file_committee);
         let started_at = Instant::now();
         let maintainer = Maintainer::new(&store)?.with_clock(move || started_at.elapsed());
         replica.handle_maintenance(Duration::ZERO, maintainer.create_initial_report()?);
@@ -133,10 +145,13 @@ impl Node {
             supervisor.clone(),
         );
         supervisor.spawn_service("engine", engine_task.run());
+        supervisor.spawn_service(
+            "membership",
+            follow_membership(engine.clone(), committee.clone(), trust.clone()),
+        );
         let monitor = Monitor::new(NodeContext {
             committee,
             node,
-            regions: regions.clone(),
             engine: engine.clone(),
             store: store.clone(),
             trust: trust.clone(),

@@ -59,7 +59,7 @@ impl Reloader {
             let needs_restart = self.ports.needs_restart(port, address);
             ignored_keys.extend(needs_restart.then(|| port.parameter.to_owned()));
         }
-        if regions != self.regions {
+        if regions.iter().zip(&self.regions).any(|(new, old)| new != old) {
             ignored_keys.insert("committee.nodes.region".to_owned());
         }
 

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use rivenhall_protocol::{Committee, NodeId};
 use rustls::pki_types::CertificateDer;
 use tokio::sync::watch;
 
@@ -16,11 +17,10 @@ use crate::permissions::ClientName;
 /// Timers do not follow a step of the wall clock, which decides about expiry.
 const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
+#[derive(Clone)]
 pub(crate) struct Trust {
-    /// `HOST:PORT`, indexed by node.
-    pub(crate) peer_addresses: Vec<String>,
     pub(crate) peer_tls: PeerTls,
-    pub(crate) client_tls: ClientTls,
+    pub(crate) client_tls: Arc<ClientTls>,
     pub(crate) own_chain: Vec<CertificateDer<'static>>,
     /// The expiry of `own_chain`.
     pub(crate) expires_at: SystemTime,
@@ -45,8 +45,29 @@ impl SharedTrust {
         self.current.borrow().clone()
     }
 
-    pub(crate) fn replace(&self, trust: Trust) {
-        self.current.send_replace(trust.into());
+    pub(crate) fn replace(&self, mut trust: Trust) {
+        self.current.send_modify(|current| {
+            let (committee, entered_epoch) = current.peer_tls.get_membership();
+            trust.peer_tls = trust.peer_tls.with_membership(committee, entered_epoch);
+            *current = trust.into();
+        });
+    }
+
+    /// M11: trusts the nodes that `committee` has added, and no longer those that `entered_epoch` lacks.
+    pub(crate) fn handle_committee(&self, committee: &Arc<Committee>, entered_epoch: u64) {
+        self.current.send_modify(|current| {
+            let peer_tls = current.peer_tls.with_membership(committee, entered_epoch);
+            *current = Trust { peer_tls, ..Trust::clone(current) }.into();
+        });
+    }
+
+    /// Returns once the node trusts a peer with this ID, or has ever done so.
+    pub(crate) async fn wait_for_node(&self, node: NodeId) {
+        let _ = self
+            .current
+            .subscribe()
+            .wait_for(|trust| trust.peer_tls.get_membership().0.contains(node))
+            .await;
     }
 
     /// Runs `verify` now, after each reload and when `chain` expires, and returns its first error.

@@ -20,11 +20,13 @@ mod wire;
 pub use crypto::signed::{Hashed, Signed};
 pub use crypto::{Digest, PublicKey, Signature, SigningKey};
 pub use membership::ballot::{Approval, Approver, Ballot, Proposal, VerifiedBallot};
-pub use membership::change::Change;
-pub use membership::committee::{Committee, CommitteeError, Member};
-pub use membership::error::GovernanceError;
+pub use membership::change::{AddedFirm, AddedNode, Change, Seal};
+pub use membership::committee::{Committee, CommitteeError, Member, Role};
+pub use membership::error::{GovernanceError, MembershipError};
 pub use membership::limits::Limits;
-pub use membership::report::{GovernanceReport, HistoryFile, ProposalFile, ProposalProof};
+pub use membership::report::{
+    EncodedHistory, GovernanceReport, HistoryFile, ProposalFile, ProposalProof,
+};
 pub use membership::shared::SharedCommittee;
 pub use membership::succession::{Acceptance, Justification, Succession, Vote};
 pub use replica::{

@@ -60,8 +60,14 @@ fn schedule_step(world: &mut World, id: ProcessId, mut archiver: Archiver) {
             let is_failing = world.machines[id.machine].disk_failure.is_some();
             error.is_disk_full() || (is_failing && matches!(error, StorageError::Io { .. }))
         });
-        let outcome =
-            if has_disk_fault { None } else { checks::check_read(world, id.machine, result) };
+        // M1: after a disk loss, its archive may have epochs that the node has not learned again.
+        let is_epoch_unknown = matches!(result, Err(StorageError::InvalidRecord { .. }))
+            && world.get_process(id).reader.committee().epoch() < world.committee.epoch();
+        let outcome = if has_disk_fault || is_epoch_unknown {
+            None
+        } else {
+            checks::check_read(world, id.machine, result)
+        };
         match outcome {
             Some(has_uploaded) => world.coverage.add_events("G3: upload", has_uploaded.into()),
             None => world.coverage.count("G3: failed step"),

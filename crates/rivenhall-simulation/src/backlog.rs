@@ -21,7 +21,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) fn build_backlog(world: &mut World) {
     world.faults_end_at = Duration::MAX;
-    let mut nodes = Vec::from_iter(world.list_honest_machines().map(|machine| machine.node));
+    let mut nodes = Vec::from_iter(world.list_honest_voters().map(|machine| machine.node));
     nodes.shuffle(&mut world.random);
     let absent = nodes.pop().expect("most nodes are honest");
     // D4: a silent node can hold the other nodes of its firm at their limit.

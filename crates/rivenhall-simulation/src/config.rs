@@ -14,6 +14,10 @@ pub(crate) const MAX_DRAWN_NODE_COUNT: usize = 13;
 #[derive(Debug)]
 pub(crate) struct Config {
     pub(crate) node_count: usize,
+    /// M11: the last nodes, which are honest and not in the genesis committee.
+    pub(crate) joiner_count: usize,
+    /// Whether the firms also remove and seal nodes.
+    pub(crate) has_removals: bool,
     pub(crate) nodes_per_firm: usize,
     /// At most f. No check applies to their behaviour.
     pub(crate) faulty_nodes: Vec<NodeId>,
@@ -74,6 +78,8 @@ impl Config {
             is_deleting: false,
             has_absent_member: false,
             has_backlog: false,
+            joiner_count: 0,
+            has_removals: false,
             node_count,
             settings: Settings {
                 batch_interval: draw_interval(),
@@ -127,6 +133,21 @@ impl Config {
         }
         config.scale_file_sizes();
         config
+    }
+
+    /// A joiner continues the last firm, or starts a new one.
+    pub(crate) fn draw_joiners(&mut self, random: &mut Random) {
+        (self.joiner_count, self.has_removals) = (random.draw_one([0, 1, 1, 2]), true);
+        self.node_count += self.joiner_count;
+        let regions = &mut self.settings.regions;
+        regions.extend_from_within(..self.joiner_count.min(regions.len()));
+        if self.limits.max_producers != Limits::default().max_producers {
+            self.limits.max_producers = 9 * self.node_count;
+        }
+    }
+
+    pub(crate) fn get_firm_name(&self, index: usize) -> String {
+        format!("firm-{}", index / self.nodes_per_firm)
     }
 
     /// Keeps the number of files per quorum, whose size grows with the square of the committee's.
@@ -189,10 +210,10 @@ impl Config {
 
     pub(crate) fn create_committee(&self) -> Committee {
         let create_member = |index| Member {
-            firm: format!("firm-{}", index / self.nodes_per_firm),
+            firm: self.get_firm_name(index),
             public_key: create_key(NodeId(index as u16)).public_key(),
         };
-        let members = (0..self.node_count).map(create_member).collect();
+        let members = (0..self.node_count - self.joiner_count).map(create_member).collect();
         let genesis =
             Committee::new(members, self.limits.clone()).expect("the drawn limits are valid");
         let keys = genesis

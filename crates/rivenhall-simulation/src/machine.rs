@@ -41,6 +41,10 @@ pub(crate) enum DiskLoss {
 pub(crate) struct Machine {
     pub(crate) node: NodeId,
     pub(crate) is_faulty: bool,
+    /// From the start of an added node until its operator stops a removed one.
+    pub(crate) is_member: bool,
+    /// The committee at which its log starts.
+    pub(crate) admission: Arc<Committee>,
     pub(crate) liar: Option<Liar>,
     pub(crate) disk: MemoryFileSystem,
     pub(crate) disk_failure: Option<DiskFailure>,
@@ -74,8 +78,12 @@ impl Machine {
         random: &mut Random,
     ) -> Self {
         let disk = MemoryFileSystem::new();
-        format_store(Arc::new(disk.clone()), committee, node, random.random())
-            .expect("a new disk can be formatted");
+        // A joiner gets its log when it is added.
+        let is_joiner = !committee.contains(node);
+        if !is_joiner {
+            format_store(Arc::new(disk.clone()), committee, node, random.random())
+                .expect("a new disk can be formatted");
+        }
         Self {
             node,
             is_faulty,
@@ -91,7 +99,12 @@ impl Machine {
             wall_clock_error_ms: 0,
             total_clock_offset: Duration::ZERO,
             record_times: BTreeMap::new(),
-            log: LogModel::new(DurableState::new(committee.clone(), node)),
+            log: LogModel::new(DurableState::new(
+                committee.clone(),
+                if is_joiner { NodeId(0) } else { node },
+            )),
+            is_member: !is_joiner,
+            admission: committee.clone(),
             process: None,
             start_count: 0,
         }
@@ -120,12 +133,16 @@ pub(crate) fn open_disk(
 ) -> Result<(DurableState, StoreWriter, StoreReader), StorageError> {
     let (disk, machine) = (Arc::new(disk), &world.machines[index]);
     let is_restored = machine.disk_loss == Some(DiskLoss::Declared);
-    prepare_store(disk.clone(), &world.genesis, machine.node, world.random.random(), is_restored)?;
-    open_store(disk, world.genesis.clone(), machine.node, world.config.store_options)
+    let committee = machine.admission.clone();
+    prepare_store(disk.clone(), &committee, machine.node, world.random.random(), is_restored)?;
+    open_store(disk, committee, machine.node, world.config.store_options)
 }
 
 pub(crate) fn start_process(world: &mut World, index: usize) {
-    let Machine { node, ref disk, process: None, .. } = world.machines[index] else { return };
+    let Machine { node, ref disk, process: None, is_member: true, .. } = world.machines[index]
+    else {
+        return;
+    };
     let (state, writer, reader) = match open_disk(world, index, disk.clone()) {
         Ok(store) => store,
         Err(error) => {
@@ -169,7 +186,15 @@ pub(crate) fn start_process(world: &mut World, index: usize) {
     if machine.disk_loss == Some(DiskLoss::Declared) {
         machine.disk_loss = Some(DiskLoss::Evident);
     }
-    machine.process = Some(Process::new(id, world.now, replica, writer, maintainer, reader));
+    machine.process = Some(Process::new(
+        id,
+        world.now,
+        world.config.node_count,
+        replica,
+        writer,
+        maintainer,
+        reader,
+    ));
     process::request_step(world, id);
     network::schedule_reconnection(world, index, 50 * MILLISECOND);
 }

@@ -405,5 +405,13 @@ fn find_reachable_process(world: &World, local: usize, peer: NodeId) -> Option<P
     let remote = candidates.find(|&remote| !has_twin || sides[remote] == sides[local])?;
     // A process misses the heartbeats that it should receive, not those that it sends.
     let is_reachable = peer != node && links[remote][local].partition_count == 0;
+    // M11: each end's transport follows its log.
+    let trusts_peer = |machine: usize, other: NodeId| {
+        world.machines[machine].process.as_ref().is_some_and(|process| {
+            let entered = process.replica.durable_state().entered_committee();
+            process.reader.committee().contains(other) && !entered.is_removed(other)
+        })
+    };
+    let is_reachable = is_reachable && trusts_peer(local, peer) && trusts_peer(remote, node);
     world.machines[remote].process_id().filter(|_| is_reachable)
 }

@@ -54,6 +54,7 @@ impl Process {
     pub(crate) fn new(
         id: ProcessId,
         now: Duration,
+        node_count: usize,
         replica: Replica,
         writer: StoreWriter,
         maintainer: Maintainer,
@@ -61,7 +62,7 @@ impl Process {
     ) -> Self {
         Self {
             id,
-            peers: vec![None; replica.durable_state().committee().size()],
+            peers: vec![None; node_count],
             log_progress: (writer.get_durable_index(), false),
             queued_records: Vec::new(),
             replica,

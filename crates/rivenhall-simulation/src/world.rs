@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::SeedableRng;
-use rivenhall_protocol::{Committee, SharedCommittee};
+use rivenhall_protocol::{Committee, NodeId, ProducerName, SharedCommittee};
 
 use crate::archive::{Archive, create_archives};
 use crate::backlog::build_backlog;
@@ -47,7 +47,10 @@ pub struct SeedReport {
 /// Runs one simulation. Panics if it violates a promise or a rule.
 pub fn run_seed(seed: u64, options: SeedOptions) -> SeedReport {
     let mut random = Random::seed_from_u64(seed);
-    let config = Config::draw(&mut random, options.node_count);
+    let mut config = Config::draw(&mut random, options.node_count);
+    if seed % 4 == 3 {
+        config.draw_joiners(&mut random);
+    }
     let world = &mut World::new(config, random, options.is_tracing);
     trace!(world, "{:#?}", world.config);
     (0..world.machines.len()).for_each(|index| machine::start_process(world, index));
@@ -84,6 +87,8 @@ pub(crate) struct World {
     pub(crate) network: Network,
     pub(crate) fault_mix: FaultMix,
     pub(crate) producers: Vec<Producer>,
+    /// One per learner, which starts at its promotion.
+    pub(crate) waiting_producers: Vec<(NodeId, ProducerName)>,
     pub(crate) takeovers: Vec<Takeover>,
     pub(crate) subscribers: Vec<Subscriber>,
     pub(crate) history: History,
@@ -103,14 +108,15 @@ impl World {
         let create_machine =
             |node| Machine::new(&genesis, node, config.is_faulty(node), &mut random);
         Self {
-            machines: committee.node_ids().map(create_machine).collect(),
+            machines: (0..config.node_count as u16).map(NodeId).map(create_machine).collect(),
             archives: create_archives(&config),
             network: Network::new(&config, &mut random),
             fault_mix: FaultMix::default(),
             producers: Vec::new(),
+            waiting_producers: Vec::new(),
             takeovers: Vec::new(),
             subscribers: Vec::new(),
-            history: History::new(committee.clone()),
+            history: History::new(committee.clone(), config.node_count),
             coverage: Coverage::default(),
             hasher: blake3::Hasher::new(),
             is_tracing,

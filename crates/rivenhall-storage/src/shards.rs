@@ -91,6 +91,7 @@ impl Table {
     fn insert_file(&mut self, file_number: u64, entries: &[ShardEntry], mut offset: u64) {
         for &entry in entries {
             self.remove_location(entry.id);
+            self.chain_bytes.resize(self.chain_bytes.len().max(entry.id.chain.index() + 1), 0);
             self.chain_bytes[entry.id.chain.index()] += u64::from(entry.size_bytes);
             self.locations.insert(entry.id, Location { entry, file_number, offset });
             offset += u64::from(entry.size_bytes);
@@ -123,8 +124,7 @@ pub(crate) struct ShardFiles {
 
 impl ShardFiles {
     pub(crate) fn open(directory: &Directory, salt: Salt, committee: &Committee) -> Result<Self> {
-        let table = Table { chain_bytes: vec![0; committee.size()], ..Table::default() };
-        let files = Self { salt, table: RwLock::new(table) };
+        let files = Self { salt, table: RwLock::default() };
         for name in directory.list_files()? {
             if let FileName::Shards(number) = name
                 && let Some(file) = directory.open_file(name)?
@@ -217,6 +217,17 @@ impl ShardFiles {
             tracing::warn!(%name, offset, "a shard is damaged; rebuilding it from peers");
         }
         Ok(None)
+    }
+
+    pub(crate) fn list_last_heights(&self, committee: &Committee) -> Position {
+        let table = self.table.read();
+        let find_height = |chain| {
+            let mut locations = table
+                .locations
+                .range(RangeId { chain, number: 0 }..=RangeId { chain, number: u64::MAX });
+            locations.next_back().map_or(Height(0), |(_, location)| location.entry.last_height)
+        };
+        committee.node_ids().map(find_height).collect()
     }
 
     pub(crate) fn list_chain_bytes(&self) -> Vec<u64> {

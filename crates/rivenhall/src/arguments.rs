@@ -43,12 +43,12 @@ pub(crate) struct CommitteeArguments {
 impl CommitteeArguments {
     /// The latest committee that the files prove.
     pub(crate) fn load_committee(&self) -> Result<Arc<Committee>> {
-        let genesis = Arc::new(CommitteeFile::load_with_committee(&self.committee)?.1);
-        let Some(path) = &self.history else { return Ok(genesis) };
+        let known = Arc::new(CommitteeFile::load_with_committee(&self.committee)?.1);
+        let Some(path) = &self.history else { return Ok(known) };
         let history: HistoryFile = serde_json::from_str(&read_text(path)?).with_context(|| {
             format!("{} is not a history from `rivenhall committee export`", path.display())
         })?;
-        history.verify(&genesis).with_context(|| format!("--history {} is invalid", path.display()))
+        history.verify(&known).with_context(|| format!("--history {} is invalid", path.display()))
     }
 }
 

@@ -34,6 +34,7 @@ impl Fixture {
         let fixture = Self {
             committee: CommitteeFile {
                 format: Some(rivenhall_protocol::Committee::FORMAT),
+                history: Default::default(),
                 limits: Limits::default(),
                 firms: firms.collect(),
                 nodes: nodes.collect(),

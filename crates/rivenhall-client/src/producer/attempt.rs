@@ -253,6 +253,8 @@ impl Attempt<'_> {
         let to_error = |cause| Error::new_invalid_response(node, cause);
         match response.result {
             Some(Certified(proto::ReceiptBatch { receipts })) if !receipts.is_empty() => {
+                let senders = receipts.iter().filter_map(|receipt| Some(receipt.id?.sender));
+                self.shared.client.resolve_sender(senders.max()).await;
                 let mut results = self.decode_receipts(&receipts).map_err(to_error)?;
                 if self.shared.options.request_certificates {
                     let verify =

@@ -80,10 +80,8 @@ impl Producer {
     /// Cancel-safe: a message is queued only if this future completes.
     pub async fn publish(&self, publication: Publication) -> PendingOutcome {
         let client = &self.shared.client;
-        // A new epoch may have raised the limit.
-        if publication.payload.len() > client.committee().limits().max_payload_bytes {
-            client.update_committee().await;
-        }
+        client.resolve_payload_limit(publication.payload.len()).await;
+        client.resolve_sender(publication.after.iter().map(|id| id.sender.0.into()).max()).await;
         let mut size_bytes = publication.estimate_size_bytes();
         loop {
             let permit = self.acquire_capacity(size_bytes).await;

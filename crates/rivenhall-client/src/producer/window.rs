@@ -198,7 +198,7 @@ impl Window {
         sequence: u64,
     ) -> Result<(), FailureReason> {
         let message = publication.to_message(&self.name, sequence);
-        message.validate(&self.committee)?;
+        message.validate_publish(&self.committee)?;
         publication.after.iter().copied().collect::<Cursor>().validate(&self.committee)?;
         match self.reserved_fingerprints.front() {
             Some(&expected) if message.compute_fingerprint(&self.firm) != expected => {

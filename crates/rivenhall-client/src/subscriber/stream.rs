@@ -245,6 +245,7 @@ impl SubscriptionStream {
                 self.client.observed.extend(cursor.entries());
             }
             let is_healthy = response.ready && response.waiting_for.is_none();
+            client.resolve_sender(response.batches.iter().map(|batch| batch.sender).max()).await;
             let (messages, batch_ends) = (self.decode_response(response))
                 .map_err(|cause| Error::new_invalid_response(endpoint.node, cause))?;
             self.options.from_earliest &= messages.is_empty();

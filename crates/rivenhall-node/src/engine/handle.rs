@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rivenhall_protocol::{
-    DisseminationStatus, Evidence, GovernanceReport, MemberDiagnosis, NodeId, ProducerName,
-    ProducerProgress, RefusalReason, Replica, SessionEvent, SessionId, Staleness, Status,
-    Submission,
+    Committee, DisseminationStatus, Evidence, GovernanceReport, MemberDiagnosis, NodeId,
+    ProducerName, ProducerProgress, RefusalReason, Replica, SessionEvent, SessionId, Staleness,
+    Status, Submission,
 };
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::Instant;
@@ -153,18 +153,19 @@ pub(crate) struct EngineHandle {
     pub(super) subscriber_lag_ms: Arc<AtomicU64>,
     /// By peer.
     pub(super) received_bytes: Arc<[AtomicU64]>,
+    /// The latest epoch in the log, and the entered one.
+    pub(super) epochs: watch::Sender<(u64, u64)>,
 }
 
 impl EngineHandle {
     pub(super) fn new(
         deliveries: watch::Receiver<()>,
         readiness: watch::Receiver<Readiness>,
-        node_count: usize,
     ) -> (Self, ClientInputs) {
         let (requests, request_receiver) = mpsc::channel(REQUEST_QUEUE_LENGTH);
         let signals = Arc::<SessionSignals>::default();
         let inputs = ClientInputs { requests: request_receiver, signals: signals.clone() };
-        let received_bytes = (0..node_count).map(|_| AtomicU64::new(0)).collect();
+        let received_bytes = (0..Committee::MAX_SIZE).map(|_| AtomicU64::new(0)).collect();
         let (next_session_id, metrics) = (Arc::default(), Arc::default());
         (
             Self {
@@ -177,6 +178,7 @@ impl EngineHandle {
                 metrics,
                 subscriber_lag_ms: Arc::default(),
                 received_bytes,
+                epochs: watch::Sender::default(),
             },
             inputs,
         )
@@ -288,6 +290,12 @@ impl EngineHandle {
     /// Changes after each commit that makes further deliveries readable from the store.
     pub(crate) fn watch_deliveries(&self) -> watch::Receiver<()> {
         self.deliveries.clone()
+    }
+
+    pub(crate) fn watch_epochs(&self) -> watch::Receiver<(u64, u64)> {
+        let mut epochs = self.epochs.subscribe();
+        epochs.mark_changed();
+        epochs
     }
 
     pub(crate) fn watch_ready(&self) -> watch::Receiver<Readiness> {

@@ -66,6 +66,7 @@ pub(crate) struct Engine {
     unsynced_frames: VecDeque<(LogIndex, OwnedSemaphorePermit)>,
     /// Indexed by node; `None` while disconnected.
     peers: Vec<Option<PeerSender>>,
+    epochs: watch::Sender<(u64, u64)>,
     received_bytes: Arc<[AtomicU64]>,
     subscriber_lag_ms: Arc<AtomicU64>,
 }
@@ -81,13 +82,10 @@ impl Engine {
         peer_inputs: PeerInputs,
         supervisor: Supervisor,
     ) -> (Self, EngineHandle) {
-        let peers = replica.durable_state().committee().node_ids().map(|_| None).collect();
         let (deliveries, delivery_receiver) = watch::channel(());
         let (readiness, readiness_receiver) = watch::channel(Readiness::Starting);
-        let node_count = replica.durable_state().committee().size();
-        let (handle, client_inputs) =
-            EngineHandle::new(delivery_receiver, readiness_receiver, node_count);
-        let stage_trace = StageTrace::new(replica.durable_state().node(), node_count);
+        let (handle, client_inputs) = EngineHandle::new(delivery_receiver, readiness_receiver);
+        let stage_trace = StageTrace::new(replica.durable_state().node());
         let metrics = handle.metrics.clone();
         let log =
             Log::new(writer, log_runtime, supervisor.clone(), deliveries, stage_trace, metrics);
@@ -106,7 +104,8 @@ impl Engine {
             commits: PendingCommits::default(),
             peer_inputs,
             unsynced_frames: VecDeque::new(),
-            peers,
+            peers: Vec::new(),
+            epochs: handle.epochs.clone(),
             subscriber_lag_ms: handle.subscriber_lag_ms.clone(),
             received_bytes: handle.received_bytes.clone(),
         };
@@ -171,7 +170,9 @@ impl Engine {
         }
         // S2: the last record marks the disk loss.
         self.log.start_commit(&mut self.replica);
-        self.supervisor.report_failure(NodeError::Halted);
+        let passed_seal = self.replica.durable_state().find_passed_seal();
+        self.supervisor
+            .report_failure(passed_seal.map_or(NodeError::Halted, NodeError::PassedSeal));
     }
 
     fn handle_commit(&mut self) {
@@ -179,6 +180,11 @@ impl Engine {
             self.replica.handle_durable(progress.durable_index);
             self.replica.handle_disk_full(progress.is_disk_full);
             self.unsynced_frames.retain(|&(index, _)| index > progress.durable_index);
+            let epochs = (
+                self.store.committee().epoch(),
+                self.replica.durable_state().entered_committee().epoch(),
+            );
+            self.epochs.send_if_modified(|current| std::mem::replace(current, epochs) != epochs);
             // What this commit released need not wait for the rest of the iteration.
             self.route_outputs();
         }
@@ -187,6 +193,7 @@ impl Engine {
     fn handle_peer_event(&mut self, event: PeerEvent) {
         match event {
             PeerEvent::Connected(peer, sender) => {
+                self.peers.resize_with(self.peers.len().max(peer.index() + 1), || None);
                 self.peers[peer.index()] = Some(sender);
                 self.replica.handle_connected(peer);
             }
@@ -263,7 +270,7 @@ impl Engine {
         while let Some(output) = self.replica.poll_output() {
             match output {
                 Output::Send(peer, outgoing) => {
-                    if let Some(sender) = &mut self.peers[peer.index()] {
+                    if let Some(Some(sender)) = self.peers.get_mut(peer.index()) {
                         sender.enqueue(outgoing);
                     }
                 }

@@ -24,8 +24,12 @@ pub(super) struct SampledSteps {
 }
 
 impl StageTrace {
-    pub(super) fn new(node: NodeId, node_count: usize) -> Self {
-        Self { node, acked_heights: vec![0; node_count], unconfirmed: Vec::new() }
+    pub(super) fn new(node: NodeId) -> Self {
+        Self {
+            node,
+            acked_heights: vec![0; rivenhall_protocol::Committee::MAX_SIZE],
+            unconfirmed: Vec::new(),
+        }
     }
 
     pub(super) fn sample_records(&mut self, records: &[(LogIndex, Record)]) -> SampledSteps {

@@ -27,7 +27,9 @@ pub(super) async fn send_certificate(
     let GetCertificateRequest { id } = requests.receive_only_request().await?.decode()?;
     let id = id.ok_or_else(|| Status::invalid_argument("id is required"))?;
     let id = MessageId::try_from(id).map_err(reject_input)?;
-    Cursor::from_iter([id]).validate(&service.committee).map_err(reject_input)?;
+    Cursor::from_iter([id])
+        .validate(&service.committee)
+        .map_err(|error| service.reject_member(error))?;
     // B10, B11: a subscriber may have seen the message before its confirmation.
     if service.store.to_live().get_delivered_cursor().covers(id)
         && !service.wait_for_confirmation(&[id]).await

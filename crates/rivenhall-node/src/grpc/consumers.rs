@@ -23,7 +23,7 @@ pub(super) async fn commit_cursor(
 ) -> Result<proto::CommitCursorResponse, Status> {
     let name: ConsumerName = request.consumer.parse().map_err(reject_input)?;
     caller.check_consumer(&request.consumer)?;
-    let cursor = service.decode_cursor(&request.cursor).map_err(reject_input)?;
+    let cursor = service.decode_cursor(&request.cursor)?;
     let commit = || service.engine.commit_cursor(name.clone(), cursor.clone());
     let result = tokio::select! {
         result = commit() => result,

@@ -41,7 +41,7 @@ pub(super) async fn submit_approvals(
 /// settles (S7) must answer, because it may wait for the very node that the firms want to remove.
 async fn check_phase(service: &NodeService) -> Result<(), Status> {
     match service.engine.get_status().await?.phase {
-        Phase::Active | Phase::Settling { .. } => Ok(()),
+        Phase::Active | Phase::Settling { .. } | Phase::Learner | Phase::Removed => Ok(()),
         phase => Err(Status::unavailable(phase.to_string())),
     }
 }

@@ -26,7 +26,7 @@ use super::requests::EncodedRequest;
 use super::service::NodeService;
 use super::session_requests::RequestSource;
 use super::session_responses::PublishResponder;
-use super::submission::{DecodedRequest, RequestDecoder};
+use super::submission::{DecodedRequest, RequestDecoder, RequestError};
 use crate::engine::{EngineStopped, Session};
 
 /// The least that a request counts against its client's quota, for its `after` cursor and queue
@@ -250,7 +250,11 @@ impl<'a> PublishStream<'a> {
             });
             self.session.submit(submission.with_client(self.client)).await?;
         }
-        if let Some(error) = error {
+        if let Some(RequestError::Invalid(error)) = &error
+            && let Some(status) = self.service.find_missed_epoch(error)
+        {
+            self.end_before(end_number, Some(Err(status)));
+        } else if let Some(error) = error {
             let refusal = proto::Refusal {
                 reason: error.get_reason().into(),
                 description: error.to_string(),

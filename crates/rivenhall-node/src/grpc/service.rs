@@ -101,10 +101,23 @@ impl NodeService {
         }
     }
 
-    pub(super) fn decode_cursor(&self, ids: &[proto::MessageId]) -> Result<Cursor, InvalidInput> {
-        let cursor = decode_cursor(ids)?;
+    pub(super) fn decode_cursor(&self, ids: &[proto::MessageId]) -> Result<Cursor, Status> {
+        let cursor = decode_cursor(ids).map_err(reject_input)?;
         let result = cursor.validate(&self.committee);
-        result.map(|()| cursor).map_err(|error| InvalidInput { parameter: "cursor entry", ..error })
+        result.map(|()| cursor).map_err(|error| {
+            self.reject_member(InvalidInput { parameter: "cursor entry", ..error })
+        })
+    }
+
+    pub(super) fn reject_member(&self, error: InvalidInput) -> Status {
+        self.find_missed_epoch(&error).unwrap_or_else(|| reject_input(error))
+    }
+
+    /// M11: a node that is not current may have missed the epoch that makes the input valid.
+    pub(super) fn find_missed_epoch(&self, error: &InvalidInput) -> Option<Status> {
+        let readiness = self.engine.watch_ready().borrow().clone();
+        (error.is_unknown_member && !readiness.is_ready())
+            .then(|| Status::unavailable(format!("{error}, as far as the node knows; {readiness}")))
     }
 }
 
@@ -138,7 +151,7 @@ impl BroadcastService for NodeService {
         &self,
         request: Request<proto::SettleRequest>,
     ) -> Result<Response<proto::SettleResponse>, Status> {
-        let cursor = self.decode_cursor(&request.get_ref().cursor).map_err(reject_input)?;
+        let cursor = self.decode_cursor(&request.get_ref().cursor)?;
         let result = self.engine.override_settlement(cursor).await?;
         result.map_err(|error| Status::failed_precondition(error.to_string()))?;
         let client = &Caller::from_extensions(request.extensions()).name;

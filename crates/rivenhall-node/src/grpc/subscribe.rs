@@ -71,7 +71,7 @@ impl SubscribeStream {
         caller: &Caller,
     ) -> Result<Self, Status> {
         service.store = service.store.to_live();
-        let mut cursor = service.decode_cursor(&request.cursor).map_err(reject_input)?;
+        let mut cursor = service.decode_cursor(&request.cursor)?;
         let patterns = &request.subject_patterns;
         if patterns.len() > MAX_SUBJECT_PATTERNS {
             let rule = format!("the limit is {MAX_SUBJECT_PATTERNS}; use wildcards");
@@ -83,7 +83,7 @@ impl SubscribeStream {
         }
         let patterns: Result<_, _> = patterns.iter().map(|pattern| pattern.parse()).collect();
         let until = request.until.as_ref().map(|until| service.decode_cursor(&until.entries));
-        let until = until.transpose().map_err(reject_input)?;
+        let until = until.transpose()?;
         let mut skipped = Vec::new();
         if request.from_earliest {
             cursor.merge(&service.store.get_earliest_cursor());

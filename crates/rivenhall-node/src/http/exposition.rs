@@ -160,7 +160,8 @@ impl Exposition {
     }
 
     fn encode_members(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
-        let members = &self.sample.status.members;
+        // A removed node would raise alerts for ever.
+        let members = Vec::from_iter(self.sample.status.members.iter().filter(|it| it.is_member()));
         let create_label = |member: &MemberReport| ("member", member.node.to_string());
         let names = members.iter().map(|it| {
             ([create_label(it), ("firm", it.firm.clone()), ("region", it.region.clone())], 1.0)

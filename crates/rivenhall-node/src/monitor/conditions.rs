@@ -72,12 +72,13 @@ impl Advice {
 
 pub(super) fn list_conditions(status: &StatusReport) -> Conditions {
     let advise_on_peers = |is_listed: fn(&MemberReport) -> bool, prefix: &str, remedy| {
-        let peers = list_members(status, |it| it.connection != "self" && is_listed(it));
+        let peers =
+            list_members(status, |it| it.connection != "self" && it.is_member() && is_listed(it));
         Some(Advice::new(format!("{prefix} {}", format_members(&peers)?), remedy, &peers))
     };
     let equivocation_remedy = "save it with `rivenhall evidence export`, and follow \
                                \"Compromised node\" in the runbook";
-    let liars = list_members(status, |member| member.equivocating);
+    let liars = list_members(status, |member| member.equivocating && member.role != "sealed");
     let equivocation = format_members(&liars).map(|nodes| {
         let description = format!("there is evidence that {nodes} signed two histories");
         Advice::new(description, equivocation_remedy, &liars)
@@ -118,8 +119,9 @@ fn advise_on_disk(status: &StatusReport) -> Option<Advice> {
 }
 
 fn advise_on_quorum(status: &StatusReport) -> Option<Advice> {
-    let absent = list_members(status, |member| !member.available);
-    let (available_count, quorum) = (status.members.len() - absent.len(), status.quorum);
+    let absent = list_members(status, |member| member.is_voter() && !member.available);
+    let (available_count, quorum) =
+        (list_members(status, |it| it.is_voter() && it.available).len(), status.quorum);
     let summary = match status.quorum_slack {
         ..0 => format!("no quorum: {available_count} of the {quorum} required nodes are available"),
         0 => "one more failure stops publishing".to_owned(),

@@ -103,6 +103,7 @@ impl History {
         let point = earlier.map(|earlier| totals.compute_point(&earlier));
         self.entries.push_back(Entry { time, known_batch_count, point });
 
+        self.members.resize_with(diagnoses.len(), MemberHealth::default);
         for (member, diagnosis) in self.members.iter_mut().zip(diagnoses) {
             let is_still_blocked = member.diagnosis.blocker.is_some()
                 && diagnosis.blocker.is_some()

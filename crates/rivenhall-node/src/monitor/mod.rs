@@ -38,8 +38,6 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct NodeContext {
     pub(crate) committee: SharedCommittee,
     pub(crate) node: NodeId,
-    /// Indexed by node.
-    pub(crate) regions: Vec<String>,
     pub(crate) engine: EngineHandle,
     pub(crate) store: StoreReader,
     pub(crate) trust: SharedTrust,

@@ -6,7 +6,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use bytesize::ByteSize;
 use rivenhall_api::{encode_cursor, get_max_request_bytes, proto};
 use rivenhall_protocol::{
-    Blocker, Committee, Holder, LimitKind, MemberStatus, RefusalReason, RetentionStatus, Staleness,
+    Blocker, Committee, Holder, LimitKind, MemberStatus, NodeId, RefusalReason, RetentionStatus,
+    Staleness,
 };
 use tokio::time::timeout;
 
@@ -44,7 +45,8 @@ impl Monitor {
         let mut connected_peers = list_nodes(|member| member.is_connected);
         connected_peers.retain(|&peer| peer != u32::from(node.0));
         let members = self.encode_members(&status.members, staleness, lag);
-        let available_count = members.iter().filter(|member| member.available).count();
+        let available_count =
+            members.iter().filter(|it| it.available && it.role == "voter").count();
         let remaining_time = match readiness {
             Readiness::Refusing(
                 RefusalReason::DiskFull { .. } | RefusalReason::ShareExceeded { .. },
@@ -63,7 +65,7 @@ impl Monitor {
             firm: committee.firm_name(*node).to_owned(),
             version: SOFTWARE_VERSION.to_owned(),
             committee_digest: committee.genesis_digest().0.to_vec().into(),
-            committee_size: committee.size() as u32,
+            committee_size: committee.voter_count() as u32,
             quorum: committee.quorum() as u32,
             quorum_slack: available_count as i32 - committee.quorum() as i32,
             warnings: warnings.chain(list_expiry_warnings(trust)).collect(),
@@ -136,7 +138,9 @@ impl Monitor {
         lag: Option<Duration>,
     ) -> Vec<proto::MemberStatus> {
         let (healths, own_index) = (&self.history.lock().members, self.context.node.index());
-        let pairs = members.iter().zip(healths);
+        // The log and the transport learn of a new member after the replica.
+        let known_count = self.context.trust.get_current().peer_tls.get_membership().0.size();
+        let pairs = members.iter().zip(healths).take(known_count);
         let mut encoded =
             Vec::from_iter(pairs.map(|(member, health)| self.encode_member(member, health)));
         let own = &mut encoded[own_index];
@@ -155,24 +159,29 @@ impl Monitor {
         if let Some(Blocker::Acks { missing, .. }) =
             find_lasting_blocker(&members[own_index], &healths[own_index])
         {
-            missing.iter().for_each(|node| encoded[node.index()].available = false);
+            for member in encoded.iter_mut().filter(|it| missing.contains(&NodeId(it.node as u16)))
+            {
+                member.available = false;
+            }
         }
         encoded
     }
 
     fn encode_member(&self, member: &MemberStatus, health: &MemberHealth) -> proto::MemberStatus {
-        let NodeContext { committee, regions, engine, .. } = &self.context;
+        let NodeContext { committee, trust, engine, .. } = &self.context;
         let versions = self.context.versions.get_versions(member.node);
         let MemberHealth { diagnosis, blocked_duration, lag } = health;
         let encode_usage = |kind| {
             let usage = diagnosis.limits.iter().find(|usage| usage.kind == kind)?;
             Some(proto::LimitUsage { count: usage.count, limit: usage.limit })
         };
-        let lagging = *lag >= STALL_THRESHOLD + committee.repair_delay();
+        let lagging =
+            committee.is_member(member.node) && *lag >= STALL_THRESHOLD + committee.repair_delay();
         proto::MemberStatus {
             node: member.node.0.into(),
             firm: committee.firm_name(member.node).to_owned(),
-            region: regions[member.node.index()].clone(),
+            region: trust.get_current().peer_tls.get_entry(member.node).normalize_region(),
+            role: committee.describe_role(member.node).to_owned(),
             version: versions.software,
             wire_version: versions.wire,
             round_trip_us: member.round_trip.map(|duration| duration.as_micros() as u64),

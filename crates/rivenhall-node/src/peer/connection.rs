@@ -59,7 +59,7 @@ pub(super) async fn run_connection(
         batch_notify: Notify::new(),
         datagram_path: Path::new(&transport.config, peer, &stream),
     });
-    if transport.config.is_remote[peer.index()] {
+    if transport.config.is_remote(peer) {
         transport.config.socket_options.configure_remote(&connection.socket);
     }
     // Two tasks, so that an outgoing ack does not wait while an incoming batch is hashed.

@@ -45,7 +45,7 @@ pub(super) async fn dial_peer(
 ) -> Result<AuthenticatedStream, ConnectionError> {
     let trust = config.trust.get_current();
     // The resolver has its own timeouts, and asks its second name server only after 5 s.
-    let addresses = lookup_host(&trust.peer_addresses[peer.index()]).await?.collect();
+    let addresses = lookup_host(&trust.peer_tls.get_entry(peer).peer_address).await?.collect();
     run_with_timeout(compute_timeout(config), async {
         let peer_tls = &trust.peer_tls;
         let connect = |address| async move {

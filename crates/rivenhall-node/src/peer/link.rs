@@ -34,16 +34,13 @@ const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) fn start_links(transport: Arc<Transport>, listener: Listener) {
     let supervisor = transport.supervisor.clone();
     let mut inbound_links = Vec::new();
-    for peer in transport.config.committee.node_ids() {
-        let link = Link::new(transport.clone(), peer);
-        if peer < transport.config.node {
-            let (stream_sender, streams) = mpsc::channel(1);
-            inbound_links.push(stream_sender);
-            supervisor.spawn_service("peer link", link.run_inbound(streams));
-        } else if peer > transport.config.node {
-            supervisor.spawn_service("peer link", link.run_outbound());
-        }
+    for peer in (0..transport.config.node.0).map(NodeId) {
+        let (stream_sender, streams) = mpsc::channel(1);
+        inbound_links.push(stream_sender);
+        supervisor
+            .spawn_service("peer link", Link::new(transport.clone(), peer).run_inbound(streams));
     }
+    supervisor.spawn_service("peer links", start_outbound_links(transport.clone()));
     let max_handshake_count = inbound_links.len() + listener.limits.handshake_count;
     let sources = Arc::new(MemberSources::new(inbound_links.len()));
     let resolution = sources.clone().resolve_periodically(transport.config.trust.clone());
@@ -63,6 +60,16 @@ pub(super) fn start_links(transport: Arc<Transport>, listener: Listener) {
         handle_socket,
     );
     supervisor.spawn_service("peer listener", accept_loop);
+}
+
+/// M11: a node that joins has the highest ID, so every member dials it.
+async fn start_outbound_links(transport: Arc<Transport>) {
+    for peer in (transport.config.node.0 + 1..).map(NodeId) {
+        transport.config.trust.wait_for_node(peer).await;
+        transport
+            .supervisor
+            .spawn_service("peer link", Link::new(transport.clone(), peer).run_outbound());
+    }
 }
 
 struct Acceptor {
@@ -120,7 +127,7 @@ impl Link {
         let period_factor = self.transport.config.committee.period_factor();
         let mut dial_delay = MIN_DIAL_DELAY;
         let mut disconnected_at = Instant::now();
-        loop {
+        while !self.is_peer_removed() {
             match self.dial_with_permit().await {
                 Ok(stream) => {
                     let connected_at = Instant::now();
@@ -143,6 +150,11 @@ impl Link {
                 .await;
             dial_delay = MAX_DIAL_DELAY.min(2 * dial_delay);
         }
+        std::future::pending().await
+    }
+
+    fn is_peer_removed(&self) -> bool {
+        self.transport.config.trust.get_current().peer_tls.is_removed(self.peer)
     }
 
     /// A slow handshake continues without its permit, so that stalled peers cannot hold all of them.
@@ -205,10 +217,11 @@ impl Link {
 
     fn log_failure(&mut self, summary: &str, error: &ConnectionError) {
         if !matches!(error, ConnectionError::Stopping | ConnectionError::Renewed)
+            && !self.is_peer_removed()
             && let Some(suppressed_count) = self.log_limiter.admit_line(Instant::now())
         {
             let trust = self.transport.config.trust.get_current();
-            let address = &trust.peer_addresses[self.peer.index()];
+            let address = &trust.peer_tls.get_entry(self.peer).peer_address;
             tracing::warn!(peer = %self.peer, address, suppressed_count, "{summary}: {error}");
             self.is_failure_logged = true;
         }

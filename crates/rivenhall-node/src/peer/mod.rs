@@ -85,13 +85,21 @@ pub(crate) struct ReceivedMessage {
 pub(crate) struct TransportConfig {
     pub(crate) committee: SharedCommittee,
     pub(crate) node: NodeId,
-    /// By node, whether it is in another region.
-    pub(crate) is_remote: Vec<bool>,
     pub(crate) socket_options: SocketOptions,
     pub(crate) endpoint: Arc<Endpoint>,
     pub(crate) trust: SharedTrust,
     pub(crate) versions: Arc<MemberVersions>,
     pub(crate) interceptor: Option<Arc<dyn PeerInterceptor>>,
+}
+
+impl TransportConfig {
+    /// Whether `peer` is in another region.
+    fn is_remote(&self, peer: NodeId) -> bool {
+        let trust = self.trust.get_current();
+        let [own, other] =
+            [self.node, peer].map(|it| trust.peer_tls.get_entry(it).normalize_region());
+        own != other
+    }
 }
 
 /// What all tasks of the transport share.

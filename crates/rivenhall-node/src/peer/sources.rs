@@ -48,7 +48,8 @@ impl MemberSources {
         let member_count = self.0.lock().len();
         loop {
             let trust = trust.get_current();
-            for (index, name) in trust.peer_addresses.iter().enumerate().take(member_count) {
+            for index in 0..member_count {
+                let name = &trust.peer_tls.get_entry(NodeId(index as u16)).peer_address;
                 let Ok(addresses) = lookup_host(name).await else { continue };
                 let addresses = Vec::from_iter(addresses.map(|address| address.ip()));
                 self.0.lock()[index].resolved = [IpAddr::is_ipv4, IpAddr::is_ipv6]

@@ -4,8 +4,8 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use rivenhall_api::ReadAheadSocket;
 use rivenhall_api::tls::{create_config_builder, create_crypto_provider, get_node_server_name};
+use rivenhall_api::{CommitteeFile, NodeEntry, ReadAheadSocket};
 use rivenhall_protocol::{Committee, NodeId};
 use rustls::client::Resumption;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
@@ -24,8 +24,13 @@ const READ_BUFFER_BYTES: usize = 128 << 10;
 
 pub(super) type PeerStream = TlsStream<ReadAheadSocket>;
 
+#[derive(Clone)]
 pub(crate) struct PeerTls {
+    /// Has an entry for every node of `committee`.
+    file: Arc<CommitteeFile>,
     committee: Arc<Committee>,
+    entered_epoch: u64,
+    credentials: Arc<SingleCertAndKey>,
     acceptor: TlsAcceptor,
     /// By firm name. Each trusts only that firm's CA.
     connectors: HashMap<String, TlsConnector>,
@@ -33,31 +38,71 @@ pub(crate) struct PeerTls {
 }
 
 impl PeerTls {
-    /// `firm_roots` has the trust anchors of every firm in `committee`, by firm name.
     pub(crate) fn new(
-        committee: Arc<Committee>,
-        firm_roots: HashMap<String, RootCertStore>,
+        file: CommitteeFile,
+        committee: &Arc<Committee>,
         chain: Vec<CertificateDer<'static>>,
-        private_key: PrivateKeyDer<'static>,
+        private_key: &PrivateKeyDer<'static>,
     ) -> Result<Self, Error> {
-        let certified_key = CertifiedKey::from_der(chain, private_key, &create_crypto_provider())?;
-        let credentials = Arc::new(SingleCertAndKey::from(certified_key));
+        let certified_key =
+            CertifiedKey::from_der(chain, private_key.clone_key(), &create_crypto_provider())?;
+        Ok(Self::from_credentials(file, (committee, 0), Arc::new(certified_key.into())))
+    }
+
+    /// The latest committee, and the epoch whose removed nodes are refused.
+    pub(crate) fn get_membership(&self) -> (&Arc<Committee>, u64) {
+        (&self.committee, self.entered_epoch)
+    }
+
+    /// The committee file may be of a later epoch than the node's log.
+    pub(crate) fn with_membership(&self, committee: &Arc<Committee>, entered_epoch: u64) -> Self {
+        let mut file = CommitteeFile::clone(&self.file);
+        committee.list_changes().for_each(|change| file.add_entries(change));
+        Self::from_credentials(file, (committee, entered_epoch), self.credentials.clone())
+    }
+
+    fn from_credentials(
+        file: CommitteeFile,
+        (committee, entered_epoch): (&Arc<Committee>, u64),
+        credentials: Arc<SingleCertAndKey>,
+    ) -> Self {
+        // Only a change can add a firm whose CA is unusable. Its nodes cannot connect.
+        let firm_roots = file.firms.iter().filter_map(|firm| {
+            let roots = firm.parse_root_store().inspect_err(|error| tracing::error!("{error}"));
+            Some((firm.name.clone(), roots.ok()?))
+        });
+        let firm_roots = HashMap::from_iter(firm_roots);
         let mut connectors = HashMap::new();
         for (firm, roots) in &firm_roots {
             let mut client = create_config_builder(ClientConfig::builder_with_provider)
-                .with_root_certificates(roots.clone())
+                .with_root_certificates(RootCertStore::clone(roots))
                 .with_client_cert_resolver(credentials.clone());
             client.alpn_protocols = vec![ALPN_PROTOCOL.to_vec()];
             client.resumption = Resumption::disabled();
             connectors.insert(firm.clone(), Arc::new(client).into());
         }
-        let verifier = Arc::new(NodeVerifier::new(committee.clone(), firm_roots)?);
+        // M5: a removed node's final ack may be needed until this node has entered the next epoch.
+        let entered = committee.get_committee(entered_epoch).unwrap_or(committee);
+        let get_firm =
+            |node| (!entered.is_removed(node)).then(|| committee.firm_name(node).to_owned());
+        let verifier =
+            Arc::new(NodeVerifier::new(committee.node_ids().map(get_firm).collect(), firm_roots));
         let mut server = create_config_builder(ServerConfig::builder_with_provider)
             .with_client_cert_verifier(verifier.clone())
-            .with_cert_resolver(credentials);
+            .with_cert_resolver(credentials.clone());
         server.alpn_protocols = vec![ALPN_PROTOCOL.to_vec()];
         server.send_tls13_tickets = 0;
-        Ok(Self { committee, acceptor: Arc::new(server).into(), connectors, verifier })
+        let (file, committee, acceptor) = (file.into(), committee.clone(), Arc::new(server).into());
+        Self { file, committee, entered_epoch, credentials, acceptor, connectors, verifier }
+    }
+
+    /// `node` must be in the committee.
+    pub(crate) fn get_entry(&self, node: NodeId) -> &NodeEntry {
+        &self.file.nodes[node.index()]
+    }
+
+    pub(super) fn is_removed(&self, node: NodeId) -> bool {
+        self.committee.get_committee(self.entered_epoch).is_some_and(|it| it.is_removed(node))
     }
 
     /// Succeeds only if the other end has the certificate of `peer`.
@@ -66,7 +111,9 @@ impl PeerTls {
         peer: NodeId,
         socket: TcpStream,
     ) -> std::io::Result<PeerStream> {
-        let connector = &self.connectors[self.committee.firm_name(peer)];
+        let connector = self.connectors.get(self.committee.firm_name(peer));
+        let connector = connector
+            .ok_or_else(|| std::io::Error::other("its firm has no usable ca_certificate"))?;
         let name = get_node_server_name(peer);
         let mut stream = connector.connect(name, prepare_socket(socket)?).await?;
         stream.get_mut().1.set_buffer_limit(Some(MAX_WRITE_BYTES));
@@ -80,7 +127,7 @@ impl PeerTls {
         Ok(stream.into())
     }
 
-    /// Checks that `chain` identifies `node`, which must be a member.
+    /// Checks that `chain` identifies `node`, and that it is a member.
     pub(crate) fn verify_node(&self, node: NodeId, chain: &[CertificateDer]) -> Result<(), Error> {
         let (end_entity, intermediates) =
             chain.split_first().ok_or(Error::NoCertificatesPresented)?;
@@ -96,7 +143,6 @@ fn prepare_socket(socket: TcpStream) -> std::io::Result<ReadAheadSocket> {
 #[cfg(test)]
 mod tests {
     use rcgen::{CertificateParams, DnType, KeyPair};
-    use rivenhall_api::CommitteeFile;
     use tokio::net::TcpListener;
 
     use super::*;

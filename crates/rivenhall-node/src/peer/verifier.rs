@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use rivenhall_api::tls::{create_crypto_provider, find_node_id, get_node_server_name};
-use rivenhall_protocol::{Committee, NodeId};
+use rivenhall_protocol::NodeId;
 use rustls::client::danger::HandshakeSignatureValid;
 use rustls::client::verify_server_name;
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls13_signature};
@@ -21,7 +21,8 @@ use rustls::{
 
 #[derive(Debug)]
 pub(super) struct NodeVerifier {
-    committee: Arc<Committee>,
+    /// Indexed by node. `None` for a removed one.
+    firm_names: Vec<Option<String>>,
     /// By firm name.
     firm_verifiers: HashMap<String, Arc<dyn ClientCertVerifier>>,
     algorithms: WebPkiSupportedAlgorithms,
@@ -29,22 +30,19 @@ pub(super) struct NodeVerifier {
 
 impl NodeVerifier {
     pub(super) fn new(
-        committee: Arc<Committee>,
+        firm_names: Vec<Option<String>>,
         firm_roots: HashMap<String, RootCertStore>,
-    ) -> Result<Self, Error> {
+    ) -> Self {
         let provider = create_crypto_provider();
-        let mut firm_verifiers = HashMap::new();
-        for (firm, roots) in firm_roots {
+        let create_verifier = |(firm, roots): (String, RootCertStore)| {
             let builder =
                 WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone());
-            let verifier = builder.build().map_err(|error| Error::General(error.to_string()))?;
-            firm_verifiers.insert(firm, verifier);
-        }
-        let algorithms = provider.signature_verification_algorithms;
-        Ok(Self { committee, firm_verifiers, algorithms })
+            Some((firm, builder.build().ok()?))
+        };
+        let firm_verifiers = firm_roots.into_iter().filter_map(create_verifier).collect();
+        Self { firm_names, firm_verifiers, algorithms: provider.signature_verification_algorithms }
     }
 
-    /// `node` must be a member.
     pub(super) fn verify_node(
         &self,
         node: NodeId,
@@ -52,7 +50,9 @@ impl NodeVerifier {
         intermediates: &[CertificateDer],
         now: UnixTime,
     ) -> Result<(), Error> {
-        let verifier = &self.firm_verifiers[self.committee.firm_name(node)];
+        let firm = self.firm_names.get(node.index()).ok_or(CertificateError::NotValidForName)?;
+        let firm = firm.as_ref().ok_or(CertificateError::Revoked)?;
+        let verifier = self.firm_verifiers.get(firm).ok_or(CertificateError::UnknownIssuer)?;
         verifier.verify_client_cert(end_entity, intermediates, now)?;
         verify_server_name(&ParsedCertificate::try_from(end_entity)?, &get_node_server_name(node))
     }
@@ -66,8 +66,7 @@ impl ClientCertVerifier for NodeVerifier {
         intermediates: &[CertificateDer],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        let node = find_node_id(end_entity).filter(|node| node.index() < self.committee.size());
-        let node = node.ok_or(CertificateError::NotValidForName)?;
+        let node = find_node_id(end_entity).ok_or(CertificateError::NotValidForName)?;
         self.verify_node(node, end_entity, intermediates, now)?;
         Ok(ClientCertVerified::assertion())
     }

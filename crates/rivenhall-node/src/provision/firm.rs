@@ -230,7 +230,7 @@ impl FirmDirectory {
         &self.path
     }
 
-    pub(super) fn load_genesis(&self) -> Result<Committee> {
+    pub(super) fn load_committee(&self) -> Result<Committee> {
         Ok(CommitteeFile::load_with_committee(self.path.join(self.load_endpoints()?.committee))?.1)
     }
 

@@ -42,7 +42,7 @@ impl FirmDirectory {
         Ok(key.public_key())
     }
 
-    /// M2: verifies `file` against the genesis committee, and signs its proposal. Also returns the
+    /// M2: verifies `file` against the firm's committee file, and signs its proposal. Also returns the
     /// committee that it would change. A firm whose governance key is not yet in that committee signs
     /// with the node keys at `node_key_paths`, which default to those in this directory.
     pub fn approve_proposal(
@@ -50,10 +50,13 @@ impl FirmDirectory {
         file: &ProposalFile,
         node_key_paths: &[PathBuf],
     ) -> Result<(Ballot, Arc<Committee>)> {
-        let committee = file.verify(&self.load_genesis()?.into())?;
+        let committee = file.verify(&self.load_committee()?.into())?;
         let (firm, proposal) = (self.load_member()?.firm.name, &file.proposal);
-        let added_key = proposal.change.as_ref().and_then(|it| it.added_governance_keys.get(&firm));
-        if let Some(&listed) = added_key.or(committee.governance_keys().get(&firm)) {
+        let added_key =
+            proposal.change.as_ref().and_then(|it| it.added_governance_keys.get(&firm).copied());
+        if let Some(listed) =
+            added_key.or(proposal.find_key(&Approver::Firm(firm.clone()), &committee))
+        {
             let actual = self.load_governance_key()?.public_key();
             if actual != listed {
                 let reason = format!(
@@ -66,11 +69,7 @@ impl FirmDirectory {
                 ));
             }
         }
-        let signers = self.load_signers(
-            proposal.list_approvers(&firm, &committee),
-            node_key_paths,
-            &committee,
-        )?;
+        let signers = self.load_signers(proposal, &firm, node_key_paths, &committee)?;
         let Some((approver, _)) = signers.first() else {
             let rule = "it has no key that can approve this proposal; to introduce governance keys, pass the signing.key of its nodes with --signing-key";
             return Err(InvalidInput::new("firm", firm, rule).into());
@@ -84,10 +83,12 @@ impl FirmDirectory {
 
     fn load_signers(
         &self,
-        approvers: Vec<Approver>,
+        proposal: &Proposal,
+        firm: &str,
         node_key_paths: &[PathBuf],
         committee: &Committee,
     ) -> Result<Vec<(Approver, SigningKey)>> {
+        let approvers = proposal.list_approvers(firm, committee);
         let get_default_path = |approver: &Approver| match approver {
             Approver::Firm(_) => Some(self.path().join(KEY_FILE)),
             Approver::Node(node) => {
@@ -101,8 +102,9 @@ impl FirmDirectory {
         let mut signers = std::collections::BTreeMap::new();
         for path in paths {
             let key = load_key_file("signing key", &path)?;
-            let approver =
-                approvers.iter().find(|it| it.find_key(committee) == Some(key.public_key()));
+            let approver = approvers
+                .iter()
+                .find(|it| proposal.find_key(it, committee) == Some(key.public_key()));
             let reason = "it is not a key with which this firm can approve the proposal";
             let approver =
                 approver.ok_or_else(|| NodeError::from_credential("signing key", &path, reason))?;

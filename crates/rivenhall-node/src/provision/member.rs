@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use rivenhall_api::{CommitteeFile, FileError, FirmEntry, NodeEntry, load_toml};
-use rivenhall_protocol::{Committee, Limits};
+use rivenhall_protocol::{Committee, EncodedHistory, Limits};
 use serde::{Deserialize, Serialize};
 
 use super::files::{PUBLIC_MODE, write_toml};
@@ -48,13 +48,19 @@ impl MemberFile {
         if firm.governance_key.is_some_and(|key| Some(key) != self.firm.governance_key) {
             return Some(format!("governance_key of firm {:?} differs", firm.name));
         }
-        if let Some(node) = self.nodes.iter().find(|&node| file.get_node(node.id) != Some(node)) {
+        if let Some(node) = self.nodes.iter().find(|&node| {
+            file.get_node(node.id).map(normalize_entry) != Some(normalize_entry(node))
+        }) {
             return Some(format!("the entry of node {} differs", node.id));
         }
         let mut nodes = file.nodes.iter().filter(|node| node.firm == firm.name);
-        (nodes.find(|node| !self.nodes.contains(node)))
+        (nodes.find(|node| self.nodes.iter().all(|own| own.id != node.id)))
             .map(|node| format!("it adds node {} to firm {:?}", node.id, firm.name))
     }
+}
+
+fn normalize_entry(node: &NodeEntry) -> NodeEntry {
+    NodeEntry { region: node.normalize_region(), ..node.clone() }
 }
 
 /// A validated committee file that is not written yet.
@@ -64,18 +70,17 @@ pub struct AssembledCommittee {
 }
 
 impl AssembledCommittee {
-    /// The result does not depend on the order of `member_paths`.
-    pub fn new(member_paths: &[impl AsRef<Path>], limits: Limits) -> Result<Self> {
-        Self::with_format(member_paths, limits, Some(Committee::FORMAT))
-    }
-
-    /// Like [`Self::new`], with the [`CommitteeFile::format`] of an existing committee.
-    pub fn with_format(
+    /// The result does not depend on the order of `member_paths`. It keeps the format and the history of `existing`.
+    pub fn new(
         member_paths: &[impl AsRef<Path>],
         limits: Limits,
-        format: Option<u32>,
+        existing: Option<&Committee>,
     ) -> Result<Self> {
-        let mut file = CommitteeFile { format, limits, firms: Vec::new(), nodes: Vec::new() };
+        let format =
+            existing.is_none_or(|it| !it.has_legacy_history()).then_some(Committee::FORMAT);
+        let history = existing.map(EncodedHistory::new).unwrap_or_default();
+        let mut file =
+            CommitteeFile { format, history, limits, firms: Vec::new(), nodes: Vec::new() };
         let mut paths_by_node = BTreeMap::new();
         for path in member_paths.iter().map(AsRef::as_ref) {
             let MemberFile { firm, nodes } = MemberFile::load(path)?;
@@ -90,15 +95,17 @@ impl AssembledCommittee {
         }
         file.firms.sort_by(|left, right| left.name.cmp(&right.name));
         file.nodes.sort_by_key(|node| node.id);
-        Ok(Self { committee: file.committee()?, file })
-    }
-
-    /// Omits the governance keys that `genesis` lacks. Only a proposal can add them to its cluster.
-    pub fn omit_added_keys(mut self, genesis: &Committee) -> Result<Self> {
-        for firm in &mut self.file.firms {
-            firm.governance_key.take_if(|_| !genesis.governance_keys().contains_key(&firm.name));
+        if let Some(genesis) = existing.map(Committee::genesis) {
+            // Only a proposal can add a key to a firm of the genesis committee.
+            let has_no_key = |firm: &str| {
+                !genesis.get_firm_nodes(firm).is_empty()
+                    && !genesis.governance_keys().contains_key(firm)
+            };
+            for firm in &mut file.firms {
+                firm.governance_key.take_if(|_| has_no_key(&firm.name));
+            }
         }
-        Ok(Self { committee: self.file.committee()?, ..self })
+        Ok(Self { committee: file.committee()?, file })
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {

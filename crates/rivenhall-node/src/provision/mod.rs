@@ -37,7 +37,7 @@ pub fn generate_cluster(plan: &ClusterPlan, directory: &Path) -> Result<ClusterL
     let firms = BTreeSet::from_iter(plan.nodes.iter().map(|node| &node.firm));
     let member_paths = firms.into_iter().map(|firm| generate_firm(plan, &layout, firm));
     let member_paths = member_paths.collect::<Result<Vec<_>>>()?;
-    let assembled = AssembledCommittee::new(&member_paths, plan.limits.clone())?;
+    let assembled = AssembledCommittee::new(&member_paths, plan.limits.clone(), None)?;
     for node in assembled.committee.node_ids() {
         let data_directory = layout.node_directory(node).join(&plan.storage.data_directory);
         format_data_directory(&data_directory, &assembled.committee, node)?;

@@ -48,7 +48,7 @@ async fn retry_with_short_validity<T>(mut attempt: impl AsyncFnMut(Duration) -> 
 
 fn assemble_committee(cluster: &Cluster) {
     let paths = [0, 1, 2, 3].map(|node| cluster.open_firm(node).member_path());
-    let assembled = AssembledCommittee::new(&paths, Limits::default()).unwrap();
+    let assembled = AssembledCommittee::new(&paths, Limits::default(), None).unwrap();
     assembled.save(&cluster.layout.committee_path()).unwrap();
 }
 

@@ -18,7 +18,7 @@ use sha2::{Digest as _, Sha512};
 use crate::crypto::signed::{Signable, Signed, build_signed_bytes};
 use crate::crypto::{Digest, PublicKey, Signature};
 use crate::membership::committee::Committee;
-use crate::types::error::PeerFault;
+use crate::types::error::{PeerFault, ensure};
 use crate::types::ids::NodeId;
 
 /// Per signer: its headers and acks of 160 ms at 64 nodes. A copy from a second source arrives
@@ -143,6 +143,7 @@ impl<'a> SignatureBatch<'a> {
             (statement.signer(), statement.digest(), statement.signature);
         let committee = self.committee.resolve_epoch(statement.epoch())?;
         let verifier = committee.get_verifier(signer)?;
+        ensure(committee.is_member(signer), PeerFault::Signature(signer))?;
         if !verifier.recent.lock().contains(digest, signature) {
             let signed_bytes = build_signed_bytes(statement, committee);
             self.entries.push(Entry { signer, verifier, digest, signed_bytes, signature });

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::crypto::{Digest, Domain, PublicKey, Signature, SigningKey};
 use crate::membership::change::Change;
 use crate::membership::committee::Committee;
-use crate::membership::error::GovernanceError;
+use crate::membership::error::{GovernanceError, MembershipError};
 use crate::types::error::ensure;
 use crate::types::ids::NodeId;
 use crate::wire::codec;
@@ -24,6 +24,9 @@ pub struct Proposal {
     pub attempt: u32,
     /// M4: without a change, the proposal announces its attempt.
     pub change: Option<Change>,
+    /// M9: the voters that a seal does not wait for, which count towards `f`. They are no part of the
+    /// change, so an attempt that must repeat it can name a voter that has stopped answering.
+    pub absent_voters: BTreeSet<NodeId>,
 }
 
 impl Proposal {
@@ -34,6 +37,7 @@ impl Proposal {
             committee_digest: committee.digest(),
             attempt,
             change,
+            absent_voters: BTreeSet::new(),
         }
     }
 
@@ -53,6 +57,10 @@ impl Proposal {
         ensure(actual == expected, GovernanceError::Epoch { actual, expected })?;
         let (actual, expected) = (self.committee_digest, committee.digest());
         ensure(actual == expected, GovernanceError::CommitteeDigest { actual, expected })?;
+        let has_seal = self.change.as_ref().is_some_and(|change| !change.seals.is_empty());
+        let is_allowed = self.absent_voters.len() <= committee.max_faulty() * usize::from(has_seal)
+            && self.absent_voters.iter().all(|&node| committee.is_voter(node));
+        ensure(is_allowed, MembershipError::AbsentVoters(committee.max_faulty()))?;
         self.change.as_ref().map_or(Ok(()), |change| change.validate(committee))
     }
 
@@ -65,12 +73,23 @@ impl Proposal {
 
     /// Whoever can approve for `firm`: the firm itself, or without a governance key each of its nodes.
     pub fn list_approvers(&self, firm: &str, committee: &Committee) -> Vec<Approver> {
-        if committee.governance_keys().contains_key(firm) {
+        if self.find_key(&Approver::Firm(firm.to_owned()), committee).is_some() {
             vec![Approver::Firm(firm.to_owned())]
         } else if self.change.as_ref().is_none_or(Change::is_introduction) {
-            committee.get_firm_nodes(firm).iter().map(|&node| Approver::Node(node)).collect()
+            list_firm_voters(firm, committee).map(Approver::Node).collect()
         } else {
             Vec::new()
+        }
+    }
+
+    /// A firm that the proposal adds approves with the key that it names.
+    pub fn find_key(&self, approver: &Approver, committee: &Committee) -> Option<PublicKey> {
+        match approver {
+            Approver::Firm(firm) => {
+                let added = self.change.as_ref().and_then(|change| change.added_firms.get(firm));
+                committee.governance_keys().get(firm).copied().or(added.map(|it| it.governance_key))
+            }
+            Approver::Node(node) => committee.is_voter(*node).then(|| committee.public_key(*node)),
         }
     }
 
@@ -94,19 +113,16 @@ pub enum Approver {
 }
 
 impl Approver {
-    pub fn find_key(&self, committee: &Committee) -> Option<PublicKey> {
+    pub(crate) fn list_voters(&self, committee: &Committee) -> Vec<NodeId> {
         match self {
-            Self::Firm(firm) => committee.governance_keys().get(firm).copied(),
-            Self::Node(node) => committee.contains(*node).then(|| committee.public_key(*node)),
+            Self::Firm(firm) => list_firm_voters(firm, committee).collect(),
+            Self::Node(node) => vec![*node],
         }
     }
+}
 
-    fn list_voters<'a>(&'a self, committee: &'a Committee) -> &'a [NodeId] {
-        match self {
-            Self::Firm(firm) => committee.get_firm_nodes(firm),
-            Self::Node(node) => std::slice::from_ref(node),
-        }
-    }
+fn list_firm_voters(firm: &str, committee: &Committee) -> impl Iterator<Item = NodeId> {
+    committee.get_firm_nodes(firm).iter().copied().filter(|&node| committee.is_voter(node))
 }
 
 impl fmt::Display for Approver {
@@ -143,10 +159,13 @@ impl Ballot {
         let signed_bytes = self.proposal.build_signed_bytes();
         for Approval { approver, signature } in &self.approvals {
             let is_entitled = |_: &PublicKey| {
-                let firm = committee.firm_name(approver.list_voters(committee)[0]);
+                let firm = match approver {
+                    Approver::Firm(firm) => firm,
+                    Approver::Node(node) => committee.firm_name(*node),
+                };
                 self.proposal.list_approvers(firm, committee).contains(approver)
             };
-            let key = approver.find_key(committee).filter(is_entitled);
+            let key = self.proposal.find_key(approver, committee).filter(is_entitled);
             let key = key.ok_or_else(|| GovernanceError::Approver(approver.clone()))?;
             ensure(
                 key.has_signed(&signed_bytes, *signature),
@@ -191,7 +210,7 @@ impl Ballot {
 
     /// The voters for which an approval counts.
     pub fn list_approving_voters(&self, committee: &Committee) -> BTreeSet<NodeId> {
-        self.approvals.iter().flat_map(|it| it.approver.list_voters(committee)).copied().collect()
+        self.approvals.iter().flat_map(|it| it.approver.list_voters(committee)).collect()
     }
 
     /// M2, M4: a change needs `q` voters, and an attempt `f+1`.
@@ -202,35 +221,47 @@ impl Ballot {
         }
     }
 
-    /// The voters whose approval no other can replace. Otherwise a proposer could give itself the
-    /// governance key of a firm that does not vote, or of one with a single leaked node key.
-    pub fn list_required_voters<'a>(
-        &'a self,
-        committee: &'a Committee,
-    ) -> impl Iterator<Item = NodeId> {
-        let firms = self.proposal.change.iter().flat_map(|it| it.added_governance_keys.keys());
-        firms.flat_map(|firm| committee.get_firm_nodes(firm)).copied()
+    /// The firms whose approval no other can replace. Otherwise a proposer could publish in another
+    /// firm's name, or take the governance key of a firm that does not vote or has one leaked node key.
+    pub fn list_missing_required_firms(&self, committee: &Committee) -> BTreeSet<&str> {
+        let Some(change) = &self.proposal.change else { return BTreeSet::new() };
+        let voters = self.list_approving_voters(committee);
+        let lacks_voter = |firm: &&String| {
+            let mut nodes = list_firm_voters(firm, committee).peekable();
+            nodes.peek().is_none() || !nodes.all(|node| voters.contains(&node))
+        };
+        let growing = change.learners.iter().map(|node| &node.firm);
+        let growing = growing.filter(|&firm| !self.has_approval(&Approver::Firm(firm.clone())));
+        change
+            .added_governance_keys
+            .keys()
+            .filter(lacks_voter)
+            .chain(growing)
+            .map(String::as_str)
+            .collect()
     }
 
-    /// The firms with a voter for which no approval counts.
-    pub fn list_missing_firms<'a>(&self, committee: &'a Committee) -> BTreeSet<&'a str> {
+    /// The firms with a voter for which no approval counts, and the required ones that have not approved.
+    pub fn list_missing_firms<'a>(&'a self, committee: &'a Committee) -> BTreeSet<&'a str> {
         let voters = self.list_approving_voters(committee);
-        let missing = committee.node_ids().filter(|node| !voters.contains(node));
-        missing.map(|node| committee.firm_name(node)).collect()
+        let missing = committee.voter_ids().filter(|node| !voters.contains(node));
+        missing
+            .map(|node| committee.firm_name(node))
+            .chain(self.list_missing_required_firms(committee))
+            .collect()
     }
 
     pub(crate) fn describe_missing_approvals(&self, committee: &Committee) -> GovernanceError {
         GovernanceError::MissingApprovals {
             voter_count: self.list_approving_voters(committee).len(),
             threshold: self.get_threshold(committee),
-            is_firm_required: self.list_required_voters(committee).next().is_some(),
+            is_firm_required: !self.list_missing_required_firms(committee).is_empty(),
             missing_firms: self.list_missing_firms(committee).into_iter().map(Into::into).collect(),
         }
     }
 
     pub fn is_complete(&self, committee: &Committee) -> bool {
-        let voters = self.list_approving_voters(committee);
-        voters.len() >= self.get_threshold(committee)
-            && self.list_required_voters(committee).all(|node| voters.contains(&node))
+        self.list_approving_voters(committee).len() >= self.get_threshold(committee)
+            && self.list_missing_required_firms(committee).is_empty()
     }
 }

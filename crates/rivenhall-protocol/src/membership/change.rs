@@ -1,15 +1,22 @@
-//! What distinguishes a committee from its predecessor.
+//! What distinguishes a committee from its predecessor, and when that is allowed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::crypto::verifier::Verifier;
 use crate::crypto::{Digest, Domain, PublicKey};
-use crate::membership::committee::{Committee, CommitteeError};
-use crate::membership::error::GovernanceError;
+use crate::membership::committee::{Committee, CommitteeError, Member, Role};
+use crate::membership::error::{GovernanceError, MembershipError};
 use crate::membership::limits::Limits;
 use crate::types::error::ensure;
+use crate::types::header::Tip;
+use crate::types::ids::NodeId;
 use crate::wire::codec;
+
+/// R4: bounds what each lying firm can make a node store per attempt. A firm's CA takes about 600 bytes.
+const MAX_CHANGE_BYTES: usize = 64 << 10;
 
 /// M1: a difference instead of a whole committee, so it cannot rewrite the table of nodes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +26,42 @@ pub struct Change {
     pub limits: Option<Limits>,
     /// By firm, for firms that have none.
     pub added_governance_keys: BTreeMap<String, PublicKey>,
+    /// By name. Each has a node among `learners`.
+    pub added_firms: BTreeMap<String, AddedFirm>,
+    /// M11: they continue the table of nodes.
+    pub learners: Vec<AddedNode>,
+    pub promoted_nodes: BTreeSet<NodeId>,
+    pub removed_nodes: BTreeSet<NodeId>,
+    pub seals: Vec<Seal>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AddedFirm {
+    /// In PEM format. Only the transport reads it.
+    pub ca_certificate: String,
+    pub governance_key: PublicKey,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AddedNode {
+    pub id: NodeId,
+    pub firm: String,
+    pub public_key: PublicKey,
+    pub region: String,
+    /// Only the transport reads it.
+    pub peer_address: String,
+}
+
+/// M9: the agreed end of a removed node's chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Seal {
+    pub chain: NodeId,
+    pub end: Tip,
+    /// O10: the sibling that owns the chain's tokens. `None` if the firm has no voter left.
+    pub heir: Option<NodeId>,
 }
 
 impl Change {
@@ -29,34 +72,145 @@ impl Change {
 
     /// M2: node keys can approve nothing else.
     pub(super) fn is_introduction(&self) -> bool {
-        self.limits.is_none()
+        *self
+            == Self { added_governance_keys: self.added_governance_keys.clone(), ..Self::default() }
+    }
+
+    /// Whether `node` is a voter once this change applies to `committee`.
+    pub fn is_next_voter(&self, node: NodeId, committee: &Committee) -> bool {
+        (committee.is_voter(node) || self.promoted_nodes.contains(&node))
+            && !self.removed_nodes.contains(&node)
     }
 
     pub fn validate(&self, committee: &Committee) -> Result<(), GovernanceError> {
         ensure(*self != Self::default(), GovernanceError::EmptyChange)?;
+        let size_bytes = codec::encode(self).len();
+        ensure(
+            size_bytes <= MAX_CHANGE_BYTES,
+            GovernanceError::Size { size_bytes, max_bytes: MAX_CHANGE_BYTES },
+        )?;
         let mut keys = committee.governance_keys().clone();
-        let count_voters = |keys: &BTreeMap<String, PublicKey>| -> usize {
-            keys.keys().map(|firm| committee.get_firm_nodes(firm).len()).sum()
+        let count_voters = |keys: &BTreeMap<String, PublicKey>| {
+            committee
+                .voter_ids()
+                .filter(|&node| keys.contains_key(committee.firm_name(node)))
+                .count()
         };
         let quorum = committee.quorum();
-        if let Some(limits) = &self.limits {
-            limits.validate().map_err(CommitteeError::from)?;
-            let is_firm = |firm: &str| !committee.get_firm_nodes(firm).is_empty();
-            limits.validate_quotas(is_firm).map_err(CommitteeError::from)?;
-            ensure(limits != committee.limits(), GovernanceError::EmptyChange)?;
-            ensure(self.added_governance_keys.is_empty(), GovernanceError::MixedChange)?;
+        if self.is_introduction() {
+            for (firm, &key) in &self.added_governance_keys {
+                let previous = keys.insert(firm.clone(), key);
+                ensure(previous.is_none(), GovernanceError::ExistingKey(firm.clone()))?;
+            }
+            committee.validate_governance_keys(&keys)?;
             let voter_count = count_voters(&keys);
             return ensure(
                 voter_count >= quorum,
-                GovernanceError::KeysNotIntroduced { voter_count, quorum },
+                GovernanceError::TooFewKeys { voter_count, quorum },
             );
         }
-        for (firm, &key) in &self.added_governance_keys {
-            let previous = keys.insert(firm.clone(), key);
-            ensure(previous.is_none(), GovernanceError::ExistingKey(firm.clone()))?;
+        if let Some(limits) = &self.limits {
+            limits.validate().map_err(CommitteeError::from)?;
+            let is_firm = |firm: &str| {
+                !committee.get_firm_nodes(firm).is_empty() || self.added_firms.contains_key(firm)
+            };
+            limits.validate_quotas(is_firm).map_err(CommitteeError::from)?;
+            ensure(limits != committee.limits(), GovernanceError::EmptyChange)?;
         }
-        committee.validate_governance_keys(&keys)?;
+        ensure(self.added_governance_keys.is_empty(), GovernanceError::MixedChange)?;
         let voter_count = count_voters(&keys);
-        ensure(voter_count >= quorum, GovernanceError::TooFewKeys { voter_count, quorum })
+        ensure(voter_count >= quorum, GovernanceError::KeysNotIntroduced { voter_count, quorum })?;
+        self.validate_additions(committee)?;
+        self.validate_roles(committee)?;
+        Ok(self.validate_seals(committee)?)
+    }
+
+    /// M1: no ID, key or firm name is ever reused.
+    fn validate_additions(&self, committee: &Committee) -> Result<(), MembershipError> {
+        let node_keys = committee.node_ids().map(|node| committee.public_key(node));
+        let mut used_keys =
+            BTreeSet::from_iter(node_keys.chain(committee.governance_keys().values().copied()));
+        let mut check_key = |key| {
+            let is_usable = Verifier::new(key, committee.size()).is_some() && used_keys.insert(key);
+            ensure(is_usable, MembershipError::Key(key))
+        };
+        for (name, firm) in &self.added_firms {
+            Member::validate_firm_name(name)?;
+            let is_new = committee.get_firm_nodes(name).is_empty();
+            let has_node = self.learners.iter().any(|node| node.firm == *name);
+            ensure(is_new && has_node, MembershipError::AddedFirm(name.clone()))?;
+            check_key(firm.governance_key)?;
+        }
+        for (node, expected) in self.learners.iter().zip(committee.size()..) {
+            ensure(expected < Committee::MAX_SIZE, MembershipError::TableFull)?;
+            ensure(
+                node.id.index() == expected,
+                MembershipError::NodeId { actual: node.id, expected },
+            )?;
+            let has_key = committee.governance_keys().contains_key(&node.firm)
+                || self.added_firms.contains_key(&node.firm);
+            ensure(has_key, MembershipError::NoGovernanceKey(node.firm.clone()))?;
+            // O10: its tokens have no owner.
+            let has_left = committee.seals().chain(&self.seals).any(|it| {
+                it.heir.is_none()
+                    && committee.contains(it.chain)
+                    && committee.firm_name(it.chain) == node.firm
+            });
+            ensure(!has_left, MembershipError::DepartedFirm(node.firm.clone()))?;
+            check_key(node.public_key)?;
+        }
+        Ok(())
+    }
+
+    fn validate_roles(&self, committee: &Committee) -> Result<(), MembershipError> {
+        for &node in &self.promoted_nodes {
+            let is_allowed = committee.get_role(node) == Some(Role::Learner)
+                && !self.removed_nodes.contains(&node);
+            ensure(is_allowed, MembershipError::Promotion(node))?;
+        }
+        for &node in &self.removed_nodes {
+            ensure(committee.is_member(node), MembershipError::Removal(node))?;
+        }
+        let voter_count =
+            committee.node_ids().filter(|&it| self.is_next_voter(it, committee)).count();
+        ensure(voter_count >= Committee::MIN_SIZE, MembershipError::TooFewVoters(voter_count))
+    }
+
+    fn validate_seals(&self, committee: &Committee) -> Result<(), MembershipError> {
+        let mut previous = None;
+        for &Seal { chain, heir, .. } in &self.seals {
+            let is_open = committee.get_role(chain) == Some(Role::Removed)
+                && committee.get_seal(chain).is_none();
+            ensure(is_open && previous.replace(chain) < Some(chain), MembershipError::Seal(chain))?;
+            let mut heirs =
+                committee.list_siblings(chain).filter(|&it| self.is_next_voter(it, committee));
+            let is_allowed = match heir {
+                Some(heir) => heirs.any(|it| it == heir),
+                // The tokens would be lost to a sibling that votes, now or later.
+                None => committee
+                    .list_siblings(chain)
+                    .all(|it| !committee.is_member(it) || self.removed_nodes.contains(&it)),
+            };
+            ensure(is_allowed, MembershipError::Heir(chain))?;
+        }
+        Ok(())
+    }
+
+    /// M13: fails if the shards that a node holds could no longer be rebuilt after this change. The nodes
+    /// that it `retains_for` lack those ranges, so they hold no shard of them.
+    pub fn check_shards(
+        &self,
+        retains_for: &[NodeId],
+        committee: &Arc<Committee>,
+    ) -> Result<(), MembershipError> {
+        let next = committee.preview_change(self);
+        if retains_for.iter().all(|&node| !next.is_voter(node)) {
+            return Ok(());
+        }
+        let is_lost =
+            |node: &NodeId| self.removed_nodes.contains(node) && !retains_for.contains(node);
+        let lost_count = committee.voter_ids().filter(is_lost).count();
+        let max_count = committee.max_faulty() + 1 - committee.shard_threshold();
+        ensure(lost_count <= max_count, MembershipError::Shards { lost_count, max_count })
     }
 }

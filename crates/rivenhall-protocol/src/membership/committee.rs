@@ -9,11 +9,13 @@ use serde::Serialize;
 use crate::crypto::signed::get_max_statement_bytes;
 use crate::crypto::verifier::Verifier;
 use crate::crypto::{Digest, Domain, PublicKey};
-use crate::membership::change::Change;
+use crate::membership::change::{Change, Seal};
 use crate::membership::error::GovernanceError;
 use crate::membership::limits::Limits;
 use crate::membership::succession::Succession;
+use crate::types::ack::AckStatement;
 use crate::types::error::{InvalidInput, PeerFault, ensure};
+use crate::types::header::Header;
 use crate::types::ids::NodeId;
 use crate::types::names::validate_name;
 use crate::types::outline::Outline;
@@ -29,6 +31,16 @@ impl Member {
     pub fn validate_firm_name(name: &str) -> Result<(), InvalidInput> {
         validate_name("firm name", name)
     }
+}
+
+/// M11. A role only advances in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Delivers and serves everything. It does not publish, and no rule counts what it says.
+    Learner,
+    Voter,
+    Removed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,8 +61,14 @@ pub enum CommitteeError {
 
 #[derive(Clone, Debug)]
 pub struct Committee {
+    /// M1: every node that has ever been a member. This and the next two are indexed by node.
     members: Vec<Member>,
-    verifiers: Arc<[Verifier]>,
+    roles: Vec<Role>,
+    verifiers: Vec<Arc<Verifier>>,
+    voter_count: usize,
+    /// The first epoch with these voters.
+    first_voter_epoch: u64,
+    seals: BTreeMap<NodeId, Seal>,
     firms: BTreeMap<String, Vec<NodeId>>,
     /// The entry of `firms` for each node.
     firms_by_node: Vec<Vec<NodeId>>,
@@ -102,7 +120,8 @@ impl Committee {
             }
             verifiers.push(
                 Verifier::new(key, members.len())
-                    .ok_or(CommitteeError::InvalidKey { key, node })?,
+                    .ok_or(CommitteeError::InvalidKey { key, node })?
+                    .into(),
             );
             firms.entry(member.firm.clone()).or_default().push(node);
         }
@@ -111,8 +130,12 @@ impl Committee {
             Domain::COMMITTEE.hash(&[codec::encode(&members), limits.encode_for_digest()].concat());
         let firms_by_node = members.iter().map(|member| firms[&member.firm].clone()).collect();
         Ok(Self {
+            roles: vec![Role::Voter; members.len()],
+            voter_count: members.len(),
+            first_voter_epoch: 0,
             members,
-            verifiers: verifiers.into(),
+            verifiers,
+            seals: BTreeMap::new(),
             firms,
             firms_by_node,
             max_limits: limits.clone(),
@@ -195,7 +218,43 @@ impl Committee {
             ..Self::clone(self)
         };
         successor.governance_keys.extend(change.added_governance_keys.clone());
+        let firm_keys =
+            change.added_firms.iter().map(|(name, firm)| (name.clone(), firm.governance_key));
+        successor.governance_keys.extend(firm_keys);
+        successor.change_members(change);
+        if !successor.voter_ids().eq(self.voter_ids()) {
+            successor.first_voter_epoch = successor.epoch;
+        }
         successor
+    }
+
+    fn change_members(&mut self, change: &Change) {
+        for node in &change.learners {
+            let verifier =
+                Verifier::new(node.public_key, self.size()).expect("the change is valid");
+            self.verifiers.push(verifier.into());
+            self.members.push(Member { firm: node.firm.clone(), public_key: node.public_key });
+            self.roles.push(Role::Learner);
+            self.firms.entry(node.firm.clone()).or_default().push(node.id);
+        }
+        self.firms_by_node =
+            self.members.iter().map(|member| self.firms[&member.firm].clone()).collect();
+        change.promoted_nodes.iter().for_each(|node| self.roles[node.index()] = Role::Voter);
+        change.removed_nodes.iter().for_each(|node| self.roles[node.index()] = Role::Removed);
+        self.voter_count = self.voter_ids().count();
+        self.seals.extend(change.seals.iter().map(|&seal| (seal.chain, seal)));
+    }
+
+    /// The changes since the genesis committee, the earliest first.
+    pub fn list_changes(&self) -> impl Iterator<Item = &Change> {
+        let successions = self.iter_committees().filter_map(|it| it.succession.as_deref());
+        Vec::from_iter(successions).into_iter().rev().map(|succession| &succession.change)
+    }
+
+    /// The first committee that contains `node`, if this one does. That node's log starts there.
+    pub fn find_admission(self: &Arc<Self>, node: NodeId) -> Option<&Arc<Self>> {
+        let committees = std::iter::successors(Some(self), |it| it.previous.as_ref());
+        committees.take_while(|it| it.contains(node)).last()
     }
 
     /// The succession that ends `epoch`, if that is an earlier one.
@@ -240,30 +299,129 @@ impl Committee {
         self.has_legacy_history
     }
 
+    /// The number of chains, which includes those of learners and of removed nodes. It never falls.
     pub fn size(&self) -> usize {
         self.members.len()
     }
 
+    /// `n`
+    pub fn voter_count(&self) -> usize {
+        self.voter_count
+    }
+
+    pub fn get_role(&self, node: NodeId) -> Option<Role> {
+        self.roles.get(node.index()).copied()
+    }
+
+    /// The role of `node` as operators read it.
+    pub fn describe_role(&self, node: NodeId) -> &'static str {
+        match self.get_role(node) {
+            Some(Role::Voter) => "voter",
+            Some(Role::Learner) => "learner",
+            _ if self.get_seal(node).is_some() => "sealed",
+            _ => "removed",
+        }
+    }
+
+    /// Only voters count towards `f+1` or `q`.
+    #[inline]
+    pub fn is_voter(&self, node: NodeId) -> bool {
+        self.get_role(node) == Some(Role::Voter)
+    }
+
+    /// M1, M5, M11: whether `statement` may be a vote or a report in this epoch.
+    #[inline]
+    pub(crate) fn is_counted(&self, statement: &AckStatement) -> bool {
+        statement.epoch == self.epoch && !statement.is_final && self.is_voter(statement.signer)
+    }
+
+    /// B9, M5: an earlier epoch with the same voters counts too, because its acks precede their signers'
+    /// final ones of this epoch.
+    pub(crate) fn is_report(&self, statement: &AckStatement) -> bool {
+        let is_earlier = (self.first_voter_epoch..self.epoch).contains(&statement.epoch);
+        self.is_counted(statement) || (is_earlier && self.is_voter(statement.signer))
+    }
+
+    /// Whether `node` is a voter or a learner.
+    #[inline]
+    pub fn is_member(&self, node: NodeId) -> bool {
+        matches!(self.get_role(node), Some(Role::Voter | Role::Learner))
+    }
+
+    pub fn is_removed(&self, node: NodeId) -> bool {
+        self.get_role(node) == Some(Role::Removed)
+    }
+
+    pub fn voter_ids(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.node_ids().filter(|&node| self.is_voter(node))
+    }
+
+    /// `other` is an earlier or a later committee.
+    pub fn has_same_voters(&self, other: &Self) -> bool {
+        self.first_voter_epoch == other.first_voter_epoch
+    }
+
+    /// M9
+    #[inline]
+    pub fn get_seal(&self, chain: NodeId) -> Option<&Seal> {
+        self.seals.get(&chain)
+    }
+
+    /// M9: whether `chain` is sealed, and nothing follows `last_header`, which is `None` if it is empty.
+    pub(crate) fn is_chain_end(&self, chain: NodeId, last_header: Option<&Header>) -> bool {
+        self.get_seal(chain).is_some_and(|seal| {
+            last_header.map(|it| it.height).unwrap_or_default() >= seal.end.height
+        })
+    }
+
+    pub fn seals(&self) -> impl Iterator<Item = &Seal> {
+        self.seals.values()
+    }
+
     /// `f`: how many nodes may crash, stall or lie.
     pub fn max_faulty(&self) -> usize {
-        (self.size() - 1) / 3
+        (self.voter_count - 1) / 3
     }
 
     /// `q`: any two sets of this size share an honest node. `2f + 1` is too few unless
     /// `n = 3f + 1`.
     pub fn quorum(&self) -> usize {
-        (self.size() + self.max_faulty()) / 2 + 1
+        Self::compute_quorum(self.voter_count)
     }
 
-    /// B10: whether `f+2` reports are fewer than a quorum. Otherwise B10 and S7 do not apply.
+    pub(crate) fn compute_quorum(voter_count: usize) -> usize {
+        (voter_count + (voter_count - 1) / 3) / 2 + 1
+    }
+
+    /// Bounds the quorum of this epoch and of all earlier ones.
+    pub(crate) fn max_quorum(&self) -> usize {
+        Self::compute_quorum(self.size())
+    }
+
+    /// B10: whether `f+2` reports are fewer than a quorum. Otherwise B10 does not apply.
     pub fn has_early_showing(&self) -> bool {
         self.max_faulty() + 2 < self.quorum()
+    }
+
+    /// S7: whether a batch of this epoch or of an earlier one may have been shown early.
+    pub(crate) fn has_had_early_showing(&self) -> bool {
+        self.iter_committees().any(Self::has_early_showing)
     }
 
     /// `k`: how many shards rebuild a range (G2). Over `f` honest nodes hold one, so a quarter of
     /// them may lose their disks.
     pub fn shard_threshold(&self) -> usize {
         (3 * (self.max_faulty() + 1) / 4).max(1)
+    }
+
+    /// M13: the committee whose voters hold the shards of the range that `last_header` ends.
+    pub fn get_coding_committee(&self, last_header: &Header) -> &Self {
+        self.get_committee(last_header.epoch).unwrap_or(self)
+    }
+
+    /// The committee with the fewest voters up to this epoch. Its shards are the largest.
+    pub(crate) fn find_smallest_committee(&self) -> &Self {
+        self.iter_committees().min_by_key(|it| it.voter_count).unwrap_or(self)
     }
 
     /// Periodic frames to all peers are this many times rarer than at 64 nodes, so that their total
@@ -316,10 +474,12 @@ impl Committee {
         self.iter_committees().last().unwrap_or(self)
     }
 
+    /// Every chain. See [`Self::size`].
     pub fn node_ids(&self) -> impl Iterator<Item = NodeId> + Clone + use<> {
         (0..self.size() as u16).map(NodeId)
     }
 
+    /// Whether `node` is or was a member.
     pub fn contains(&self, node: NodeId) -> bool {
         node.index() < self.size()
     }
@@ -334,7 +494,7 @@ impl Committee {
         self.members[node.index()].public_key
     }
 
-    /// The nodes of `firm`; none if there is no such firm.
+    /// The nodes of `firm`, in any role; none if there is no such firm.
     pub fn get_firm_nodes(&self, firm: &str) -> &[NodeId] {
         self.firms.get(firm).map_or(&[], Vec::as_slice)
     }
@@ -369,7 +529,8 @@ impl Committee {
     /// No honest node sends a larger [`PeerMessage`](crate::PeerMessage).
     pub fn max_frame_bytes(&self) -> usize {
         let statement_bytes = get_max_statement_bytes(self.size());
-        let certificate_bytes = (self.max_certificate_headers() + self.quorum()) * statement_bytes;
+        let certificate_bytes =
+            (self.max_certificate_headers() + self.max_quorum()) * statement_bytes;
         (certificate_bytes + self.max_range_bytes()).max(self.max_attestation_bytes())
     }
 
@@ -388,7 +549,7 @@ impl Committee {
 
     /// The limit on the body of an opening batch: an announcement and a quorum of ack proofs.
     pub fn max_opening_bytes(&self) -> usize {
-        (self.quorum() + 1) * get_max_statement_bytes(self.size())
+        (self.max_quorum() + 1) * get_max_statement_bytes(self.size())
     }
 
     pub(crate) fn max_pending_bytes(&self) -> usize {
@@ -407,14 +568,20 @@ impl Committee {
 
     /// The valid signatures that this value and its clones have checked, without cache hits.
     pub fn count_verified_signatures(&self) -> u64 {
-        self.verifiers.iter().map(Verifier::get_verified_count).sum()
+        self.verifiers.iter().map(|verifier| verifier.get_verified_count()).sum()
     }
 
     pub(crate) fn check_member(&self, node: NodeId) -> Result<(), PeerFault> {
         self.get_verifier(node).map(drop)
     }
 
+    /// For a vector in a frame that names no epoch. Its sender may know more or fewer nodes.
+    pub(crate) fn check_chain_count(&self, chain_count: usize) -> Result<(), PeerFault> {
+        ensure(chain_count >= self.genesis().size(), postcard::Error::DeserializeBadEncoding)?;
+        self.check_member(NodeId(chain_count.min(Self::MAX_SIZE + 1) as u16 - 1))
+    }
+
     pub(crate) fn get_verifier(&self, node: NodeId) -> Result<&Verifier, PeerFault> {
-        self.verifiers.get(node.index()).ok_or(PeerFault::UnknownNode(node))
+        self.verifiers.get(node.index()).map(|it| &**it).ok_or(PeerFault::UnknownNode(node))
     }
 }

@@ -1,9 +1,10 @@
 //! Why a proposal, an approval or a succession is refused.
 
-use crate::crypto::Digest;
+use crate::crypto::{Digest, PublicKey};
 use crate::membership::ballot::Approver;
 use crate::membership::committee::CommitteeError;
-use crate::types::error::PeerFault;
+use crate::types::error::{InvalidInput, PeerFault};
+use crate::types::ids::NodeId;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GovernanceError {
@@ -24,6 +25,10 @@ pub enum GovernanceError {
     EmptyChange,
     #[error("a proposal that adds governance keys cannot change anything else; propose that next")]
     MixedChange,
+    #[error("the change has {size_bytes} bytes; expected at most {max_bytes}, so split it")]
+    Size { size_bytes: usize, max_bytes: usize },
+    #[error(transparent)]
+    Membership(#[from] MembershipError),
     #[error(transparent)]
     Committee(#[from] CommitteeError),
     #[error("firm {0:?} already has a governance key")]
@@ -56,7 +61,7 @@ pub enum GovernanceError {
         "the proposal lacks approvals: it has those of {voter_count} voters and needs {threshold}{}, and \
          {} not approved; submit all approvals together, or pass --partial to leave these with the \
          cluster",
-        if *is_firm_required { ", including every firm whose keys it adds" } else { "" },
+        if *is_firm_required { ", including every firm that gains a node or a key" } else { "" },
         match missing_firms.as_slice() {
             [firm] => format!("{firm} has"),
             firms => format!("{} have", firms.join(", ")),
@@ -79,6 +84,48 @@ pub enum GovernanceError {
     Unjustified(u32),
     #[error("the acks of the proof are invalid: {0}")]
     Proof(#[from] PeerFault),
+}
+
+/// Why the nodes of a committee cannot change as proposed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MembershipError {
+    #[error("the key {0} is unusable, or the committee has used it before; generate a new one")]
+    Key(PublicKey),
+    #[error("firm {0:?} cannot be added: its name is taken, or the proposal adds no node of it")]
+    AddedFirm(String),
+    #[error("the committee has used all 1,024 node IDs")]
+    TableFull,
+    #[error("a learner has node ID {actual}; expected {expected}, the next unused one")]
+    NodeId { actual: NodeId, expected: usize },
+    #[error("firm {0:?} has no governance key with which to approve its new node")]
+    NoGovernanceKey(String),
+    #[error("firm {0:?} has left the committee, and can only return under another name")]
+    DepartedFirm(String),
+    #[error("node {0} cannot be promoted: it is no learner, or is also removed")]
+    Promotion(NodeId),
+    #[error("node {0} cannot be removed: it is no member")]
+    Removal(NodeId),
+    #[error(
+        "the committee would have {0} voters; expected at least 4, so promote a learner in the same proposal"
+    )]
+    TooFewVoters(usize),
+    #[error(
+        "node {0} cannot be sealed: an earlier change must have removed it, and none may have sealed it"
+    )]
+    Seal(NodeId),
+    #[error(
+        "the seal of node {0} needs a voter of its firm as the heir; promote that firm's learner first or in the same proposal"
+    )]
+    Heir(NodeId),
+    #[error("--absent needs a seal, and can name at most {0} voters")]
+    AbsentVoters(usize),
+    #[error(
+        "the node holds shards for an absent member, and those tolerate the removal of {max_count} other \
+         voters, not {lost_count}; remove the absent member too, or wait until it has caught up"
+    )]
+    Shards { lost_count: usize, max_count: usize },
+    #[error(transparent)]
+    Invalid(#[from] InvalidInput),
 }
 
 impl From<GovernanceError> for PeerFault {

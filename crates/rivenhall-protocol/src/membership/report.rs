@@ -1,15 +1,18 @@
 //! What a node tells operators about committee changes, and what a firm needs to approve one offline.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::Digest;
 use crate::membership::ballot::{Ballot, Proposal};
+use crate::membership::change::{Change, Seal};
 use crate::membership::committee::Committee;
-use crate::membership::error::GovernanceError;
+use crate::membership::error::{GovernanceError, MembershipError};
 use crate::membership::succession::{Justification, Succession};
 use crate::types::error::ensure;
+use crate::types::header::Tip;
 use crate::types::ids::NodeId;
 use crate::wire::codec::{self, byte_string};
 
@@ -23,6 +26,12 @@ pub struct GovernanceReport {
     pub ballots: Vec<Ballot>,
     /// The voters that have accepted the change of this attempt.
     pub acceptors: Vec<NodeId>,
+    /// M3, M9: the nodes that keep this one from accepting the approved change.
+    pub awaited_nodes: BTreeSet<NodeId>,
+    /// M13: the members for which this node holds shards.
+    pub shard_awaiting_nodes: Vec<NodeId>,
+    /// By chain. A seal ends its chain there.
+    pub delivered_tips: Vec<Tip>,
 }
 
 impl GovernanceReport {
@@ -33,6 +42,19 @@ impl GovernanceReport {
         ensure(actual <= expected, GovernanceError::Epoch { actual, expected })?;
         self.ballots.iter().try_for_each(|ballot| ballot.clone().verify(&committee).map(drop))?;
         Ok(committee)
+    }
+
+    /// Ends `chain` at what the node has delivered. The heir is its firm's first voter after `change`.
+    pub fn create_seal(
+        &self,
+        chain: NodeId,
+        change: &Change,
+        committee: &Committee,
+    ) -> Result<Seal, MembershipError> {
+        let end = self.delivered_tips.get(chain.index()).filter(|_| committee.contains(chain));
+        let end = *end.ok_or(MembershipError::Seal(chain))?;
+        let heir = committee.list_siblings(chain).find(|&it| change.is_next_voter(it, committee));
+        Ok(Seal { chain, end, heir })
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -76,6 +98,29 @@ impl ProposalFile {
     }
 }
 
+/// The successions since the genesis committee, as one string of a committee file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EncodedHistory(#[serde(with = "byte_string")] Vec<u8>);
+
+impl EncodedHistory {
+    pub fn new(committee: &Committee) -> Self {
+        Self(if committee.epoch() == 0 {
+            Vec::new()
+        } else {
+            codec::encode(&committee.list_successions())
+        })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The result is not verified.
+    pub fn decode(&self) -> Result<Vec<Succession>, GovernanceError> {
+        Ok(if self.is_empty() { Vec::new() } else { codec::decode(&self.0)? })
+    }
+}
+
 /// M14: what an auditor needs besides the genesis committee.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -93,9 +138,9 @@ impl HistoryFile {
     }
 
     /// Returns the latest committee.
-    pub fn verify(&self, genesis: &Arc<Committee>) -> Result<Arc<Committee>, GovernanceError> {
-        let (actual, expected) = (self.genesis_digest, genesis.genesis_digest());
+    pub fn verify(&self, known: &Arc<Committee>) -> Result<Arc<Committee>, GovernanceError> {
+        let (actual, expected) = (self.genesis_digest, known.genesis_digest());
         ensure(actual == expected, GovernanceError::Cluster { actual, expected })?;
-        genesis.verify_history(&self.successions)
+        known.verify_history(&self.successions)
     }
 }

@@ -17,6 +17,8 @@ pub struct Vote {
     pub attempt: u32,
     /// The signer's last acceptance. It is only a report if its attempt is lower.
     pub acceptance: Option<Acceptance>,
+    /// M9: the attempt of an approved change whose seals the signer's deliveries do not pass.
+    pub sealing_attempt: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

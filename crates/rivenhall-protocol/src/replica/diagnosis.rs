@@ -93,7 +93,9 @@ pub(super) fn diagnose_members(
     let mut members = Vec::from_iter(committee.node_ids().map(diagnose_member));
     for chain in committee.node_ids() {
         let known_height = members[chain.index()].known_height;
-        for (member, height) in members.iter_mut().zip(tally.list_delivered_heights(chain, state)) {
+        let mut heights = tally.get_claims(chain).delivered.to_vec();
+        heights[state.node().index()] = state.get_chain(chain).delivered_height();
+        for (member, height) in members.iter_mut().zip(heights) {
             member.lag_batch_count += known_height.0.saturating_sub(height.0);
         }
     }
@@ -108,7 +110,7 @@ fn list_possible_sources(
     state: &DurableState,
 ) -> Vec<NodeId> {
     let chain = state.get_chain(sender);
-    if chain.evidence.is_none() || chain.is_closed() {
+    if chain.evidence.is_none() || chain.is_closed() || state.has_reached_seal(sender) {
         return Vec::new();
     }
     let is_ruled_out = |peer: NodeId| {
@@ -135,13 +137,13 @@ fn find_blocker(sender: NodeId, tally: &Tally, state: &DurableState) -> Option<B
     let is_certified = chain.certified_height() >= height;
     let has_any_certificate = is_certified || compute_known_height(sender, tally, state) >= height;
     // B7: what is not certified on such a chain never will be.
-    if chain.evidence.is_some() && !has_any_certificate {
+    if (state.needs_closing(sender) && !has_any_certificate) || state.has_reached_seal(sender) {
         return None;
     }
     let claims = tally.get_claims(sender);
     let missing =
-        Vec::from_iter(committee.node_ids().filter(|node| claims.acked[node.index()] < height));
-    let ack_count = committee.size() - missing.len();
+        Vec::from_iter(committee.voter_ids().filter(|node| claims.acked[node.index()] < height));
+    let ack_count = committee.voter_count() - missing.len();
     let Some(batch) = chain.get_pending(height) else {
         let exists = has_any_certificate || ack_count > committee.max_faulty();
         return exists.then_some(Blocker::Body);

@@ -113,16 +113,17 @@ impl FreshnessTracker {
         self.next_tick_at
     }
 
-    pub(super) fn get_freshness(&self, committee: &Committee) -> Freshness {
-        let quorum = committee.quorum();
+    pub(super) fn get_freshness(&self, state: &DurableState) -> Freshness {
+        let committee = state.committee();
+        let required_count = committee.quorum() - usize::from(state.is_voter());
         let staleness = if self.stall_duration >= STALE_THRESHOLD {
             Some(Staleness::DiskStalled)
         } else if self.is_caught_up && self.prober.is_confirmed {
             None
-        } else if let report_count = self.list_reporters().count()
-            && report_count < quorum - 1
+        } else if let report_count = self.list_reporters(committee).count()
+            && report_count < required_count
         {
-            Some(Staleness::Unverified { report_count, required_count: quorum - 1 })
+            Some(Staleness::Unverified { report_count, required_count })
         } else {
             Some(Staleness::Behind)
         };
@@ -150,8 +151,9 @@ impl FreshnessTracker {
         self.next_tick_at = self.prober.next_probe_at.min(now + TICK_INTERVAL);
         self.update_stall(outbox.durable_index(), state.last_index());
         self.finish_check(now, outbox, state.committee().repair_delay());
-        let reporters = Vec::from_iter(self.list_reporters());
-        let Some(spare_count) = (reporters.len() + 1).checked_sub(state.committee().quorum())
+        let reporters = Vec::from_iter(self.list_reporters(state.committee()));
+        let Some(spare_count) = (reporters.len() + usize::from(state.is_voter()))
+            .checked_sub(state.committee().quorum())
         else {
             (self.check, self.is_caught_up) = (None, false);
             return;
@@ -201,11 +203,14 @@ impl FreshnessTracker {
         }
     }
 
-    /// The peers whose heights are no older than their connection.
-    fn list_reporters(&self) -> impl Iterator<Item = NodeId> {
-        self.connections.iter().filter_map(|(&peer, it)| {
-            (it.has_direct_ack || (it.has_new_ack && it.age >= DIRECT_ACK_TIMEOUT)).then_some(peer)
-        })
+    /// The voters whose heights are no older than their connection.
+    fn list_reporters(&self, committee: &Committee) -> impl Iterator<Item = NodeId> {
+        self.connections.iter().filter(|(peer, _)| committee.is_voter(**peer)).filter_map(
+            |(&peer, it)| {
+                (it.has_direct_ack || (it.has_new_ack && it.age >= DIRECT_ACK_TIMEOUT))
+                    .then_some(peer)
+            },
+        )
     }
 }
 

@@ -52,6 +52,7 @@ use self::timing::TimingConfig;
 use self::view::View;
 use crate::crypto::SigningKey;
 use crate::membership::ballot::VerifiedBallot;
+use crate::membership::committee::Committee;
 use crate::membership::error::GovernanceError;
 use crate::state::record::Record;
 use crate::state::{DurableState, RecoveryRecord};
@@ -115,6 +116,8 @@ pub struct Replica {
     freshness: FreshnessTracker,
     gossip: Gossip,
     traffic: TrafficCounters,
+    /// The latest and the entered epoch that the components know.
+    followed_epochs: Option<(u64, u64)>,
     /// `None` until [`Self::advance`] has run.
     timeout: Option<Duration>,
 }
@@ -149,9 +152,11 @@ impl Replica {
             freshness: FreshnessTracker::new(nonce),
             gossip: Gossip::default(),
             traffic: TrafficCounters::default(),
+            followed_epochs: None,
             timeout: None,
             state,
         };
+        replica.follow_committee();
         if replica.state.may_send_unsynced() {
             let record = Record::Recovery(RecoveryRecord::UnsyncedSendingEnded);
             replica.outbox.append_record(&mut replica.state, record);
@@ -164,6 +169,34 @@ impl Replica {
         replica.declare_consumers(consumers);
         holders::declare_archive(has_archive, &mut replica.state, &mut replica.outbox);
         replica
+    }
+
+    /// M1: appends the successions of `committee` that the log lacks. Every peer that the log names may
+    /// have left since.
+    pub fn handle_history(&mut self, committee: &Committee) {
+        while let Some(succession) = committee.get_succession(self.state.committee().epoch()) {
+            epochs::append_succession(succession, &mut self.state, &mut self.outbox);
+        }
+        self.follow_committee();
+    }
+
+    /// Must follow each succession and entry, before any other component runs.
+    fn follow_committee(&mut self) {
+        let Self { state, outbox, .. } = self;
+        let (committee, entered_epoch) = (state.committee(), state.entered_committee().epoch());
+        let epochs = Some((committee.epoch(), entered_epoch));
+        if std::mem::replace(&mut self.followed_epochs, epochs) == epochs {
+            return;
+        }
+        outbox.confirmations.add_chains(committee.size());
+        self.intake.handle_committee(committee);
+        self.tally.handle_committee(state);
+        self.pacer.handle_committee(committee);
+        self.peers.handle_committee(self.pacer.list_regions(committee), committee);
+        self.disseminator.handle_topology(&self.peers.topology);
+        self.snapshots.handle_committee();
+        self.recovery.handle_committee(state);
+        self.takeovers.handle_committee(state);
     }
 
     /// Counts the frame of `message` for the metrics. Call it before [`Self::handle_message`].
@@ -252,7 +285,9 @@ impl Replica {
                 let is_new = self.tally.insert_ack(Arc::clone(&ack), None);
                 if is_new {
                     self.peers.handle_new_ack(now, ack.signer());
-                    self.pacer.throttle.handle_ack(now, &ack);
+                    if state.committee().is_voter(ack.signer()) {
+                        self.pacer.throttle.handle_ack(now, &ack);
+                    }
                     self.recovery.handle_new_ack(ack.signer(), state);
                 }
                 self.disseminator.handle_ack(peer, &ack, is_new, create_view!(self, now), outbox);
@@ -276,6 +311,7 @@ impl Replica {
             }
             PeerMessage::Governance(message) => {
                 self.gossip.handle_message(now, peer, &message, &self.tally, state, outbox);
+                self.follow_committee();
             }
             PeerMessage::Evidence(evidence) => intake::store_evidence(evidence, state, outbox),
             PeerMessage::Snapshot(message) => {
@@ -385,7 +421,11 @@ impl Replica {
             let chain = state.get_chain(sibling);
             peers[sibling].is_connected && chain.evidence.is_none() && !chain.is_handed_over()
         };
-        let recipient = state.committee().list_siblings(state.node()).find(is_usable);
+        let recipient = state
+            .committee()
+            .list_siblings(state.node())
+            .filter(|&it| state.committee().is_voter(it))
+            .find(is_usable);
         if let Some(recipient) = recipient
             && state.find_missing_cut(state.node()).is_none()
         {
@@ -436,8 +476,7 @@ impl Replica {
     pub fn handle_wall_clock(&mut self, now: Duration, unix_ms: u64) {
         self.freshness.prober.unix_ms = Some(unix_ms);
         // An expiry cannot be undone, so a clock that is ahead of the peers' does not count.
-        let peer_unix_ms =
-            self.freshness.prober.compute_peer_unix_ms(self.state.committee().max_faulty());
+        let peer_unix_ms = self.freshness.prober.compute_peer_unix_ms(self.state.committee());
         let unix_ms = unix_ms.min(peer_unix_ms.unwrap_or(u64::MAX));
         if self.expiry_clock.handle_reading(now, unix_ms)
             && let Some(latest_unix_ms) = self.expiry_clock.get_expiry_unix_ms()
@@ -659,17 +698,19 @@ impl Replica {
 
     fn advance_epochs(&mut self, now: Duration) {
         epochs::assemble_succession(&self.tally, &mut self.state, &mut self.outbox);
+        self.follow_committee();
         self.recovery.advance_entry(
             now,
             (&self.tally, &self.intake),
             &mut self.state,
             &mut self.outbox,
         );
+        self.follow_committee();
         if self.state.governance().approved.is_some()
             && self.recovery.can_sign()
             && self.is_current(now)
         {
-            epochs::advance_vote(&mut self.state, &mut self.outbox);
+            epochs::advance_vote(&self.tally, &self.peers, &mut self.state, &mut self.outbox);
         }
         self.gossip.advance(now, &self.peers, &self.state, &mut self.outbox);
     }

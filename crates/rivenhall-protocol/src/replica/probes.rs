@@ -188,9 +188,10 @@ impl Prober {
                 *confirmed_at = reached.map(|it| it.0).max().max(*confirmed_at);
                 pending.retain(|it| Some(it.0) > *confirmed_at);
             }
-            let mut times = Vec::from_iter(self.peers.values().filter_map(|it| it.confirmed_at));
+            let mut times =
+                Vec::from_iter(self.list_voters(committee).filter_map(|it| it.confirmed_at));
             times.sort_unstable();
-            times.extend(self.is_log_complete.then_some(now));
+            times.extend((self.is_log_complete && state.is_voter()).then_some(now));
             self.confirmed_at = times.into_iter().nth_back(committee.quorum() - 1);
         }
         self.sample.get_or_insert_with(|| (state.last_index(), state.get_position()));
@@ -205,9 +206,16 @@ impl Prober {
     }
 
     /// D1: a time that `f+1` peers' clocks had not passed, so that liars alone cannot lower it.
-    pub(super) fn compute_peer_unix_ms(&self, max_faulty: usize) -> Option<u64> {
-        let mut times = Vec::from_iter(self.peers.values().filter_map(|it| it.unix_ms));
+    pub(super) fn compute_peer_unix_ms(&self, committee: &Committee) -> Option<u64> {
+        let mut times = Vec::from_iter(self.list_voters(committee).filter_map(|it| it.unix_ms));
         times.sort_unstable();
-        times.get(max_faulty).copied()
+        times.get(committee.max_faulty()).copied()
+    }
+
+    fn list_voters(&self, committee: &Committee) -> impl Iterator<Item = &PeerResponses> {
+        self.peers
+            .iter()
+            .filter(|(peer, _)| committee.is_voter(**peer))
+            .map(|(_, responses)| responses)
     }
 }

@@ -53,7 +53,10 @@ impl<'a> StatusView<'a> {
     }
 
     pub fn get_governance_report(self) -> GovernanceReport {
-        super::epochs::create_report(&self.0.tally, &self.0.state)
+        super::epochs::create_report(
+            self.0.retention.list_shard_awaiting_nodes(&self.0.state),
+            (&self.0.tally, &self.0.peers, &self.0.state),
+        )
     }
 
     pub fn get_status(self) -> Status {
@@ -91,7 +94,7 @@ impl<'a> StatusView<'a> {
     /// C1, as of the last call of [`Self::advance`].
     pub fn get_freshness(self) -> Freshness {
         let Replica { freshness, state, .. } = self.0;
-        freshness.get_freshness(state.committee())
+        freshness.get_freshness(state)
     }
 
     pub fn get_dissemination_status(self) -> DisseminationStatus {

@@ -364,6 +364,12 @@ impl Chain {
         }
     }
 
+    /// M9: drops the batches and the certificates above `height`, unless this node has delivered more.
+    pub(super) fn drop_above(&mut self, height: Height) {
+        self.certified.truncate(height.count_above(self.delivered_height()));
+        self.truncate(height);
+    }
+
     /// Certifies the stored batches up to `height`.
     pub(super) fn certify_stored(&mut self, height: Height, proof: LogIndex) {
         while self.certified_height() < height {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::DurableState;
 use super::record::Record;
 use crate::membership::ballot::{Approval, Ballot, Proposal};
+use crate::membership::change::{Change, Seal};
 use crate::membership::committee::Committee;
 use crate::membership::error::GovernanceError;
 use crate::membership::shared::SharedCommittee;
@@ -61,7 +62,19 @@ impl GovernanceState {
     }
 
     pub(crate) fn get_vote(&self) -> Vote {
-        Vote { attempt: self.get_attempt(), acceptance: self.acceptance }
+        let sealing_attempt =
+            self.get_approved_attempt().filter(|_| !self.list_approved_seals().is_empty());
+        Vote { attempt: self.get_attempt(), acceptance: self.acceptance, sealing_attempt }
+    }
+
+    pub(crate) fn get_approved_change(&self) -> Option<&Change> {
+        self.approved.as_ref()?.proposal.change.as_ref()
+    }
+
+    /// M9: only a change that is approved later replaces them, which shows that they were not decided (M4).
+    #[inline]
+    pub(crate) fn list_approved_seals(&self) -> &[Seal] {
+        self.get_approved_change().map_or(&[], |change| &change.seals)
     }
 
     /// M10: whether this node has the proofs of the attempt and the acceptance in a peer's `vote`.
@@ -85,9 +98,18 @@ impl GovernanceState {
             && self.get_approved_attempt() != Some(proposal.attempt)
     }
 
-    fn find_earlier_approval(&self, approval: &Approval, proposal: &Proposal) -> Option<&Ballot> {
+    /// Any proposal can invent a firm without voters, so that one's approval excludes no other.
+    fn find_earlier_approval(
+        &self,
+        approval: &Approval,
+        proposal: &Proposal,
+        committee: &Committee,
+    ) -> Option<&Ballot> {
+        let has_voters = !approval.approver.list_voters(committee).is_empty();
         let mut ballots = self.pending.iter().filter(|it| it.proposal.attempt == proposal.attempt);
-        ballots.find(|ballot| ballot.has_approval(&approval.approver))
+        ballots.find(|it| {
+            it.has_approval(&approval.approver) && (has_voters || it.proposal == *proposal)
+        })
     }
 
     /// The part of `ballot` that this node lacks and keeps. Only firms that include an honest one can
@@ -105,14 +127,20 @@ impl GovernanceState {
             };
             return is_higher.then(|| ballot.clone());
         }
-        let is_new = |it: &&Approval| self.find_earlier_approval(it, proposal).is_none();
+        let is_new = |it: &&Approval| self.find_earlier_approval(it, proposal, committee).is_none();
         let approvals = Vec::from_iter(approvals.iter().filter(is_new).cloned());
-        (self.is_open(proposal) && !approvals.is_empty())
-            .then(|| Ballot { proposal: proposal.clone(), approvals })
+        let ballot = Ballot { proposal: proposal.clone(), approvals };
+        let has_voter = !ballot.list_approving_voters(committee).is_empty()
+            || self.pending.iter().any(|it| it.proposal == *proposal);
+        (self.is_open(proposal) && has_voter && !ballot.approvals.is_empty()).then_some(ballot)
     }
 
     /// Why an operator's `ballot` cannot count. Repeating one that does is no error.
-    pub(crate) fn check_submission(&self, ballot: &Ballot) -> Result<(), GovernanceError> {
+    pub(crate) fn check_submission(
+        &self,
+        ballot: &Ballot,
+        committee: &Committee,
+    ) -> Result<(), GovernanceError> {
         let Ballot { proposal, approvals } = ballot;
         let attempt = proposal.attempt;
         if proposal.change.is_none() && attempt == self.get_attempt() {
@@ -124,7 +152,7 @@ impl GovernanceState {
         ensure(!approved.is_some_and(is_rival), GovernanceError::Decided(proposal.epoch))?;
         match approvals
             .iter()
-            .find(|it| self.find_earlier_approval(it, proposal).is_some_and(is_rival))
+            .find(|it| self.find_earlier_approval(it, proposal, committee).is_some_and(is_rival))
         {
             Some(it) => {
                 Err(GovernanceError::SecondApproval { approver: it.approver.clone(), attempt })
@@ -163,6 +191,8 @@ impl DurableState {
             GovernanceRecord::Succession(succession) => {
                 self.committee = self.committee.apply_succession(succession);
                 self.governance = GovernanceState::default();
+                self.add_chains();
+                succession.change.seals.iter().for_each(|seal| self.apply_seal(seal));
                 self.skip_ended_epochs();
             }
             GovernanceRecord::Entry { uncovered_forks } => {
@@ -170,6 +200,42 @@ impl DurableState {
                 self.epochs.uncovered_forks.extend(uncovered_forks);
             }
         }
+    }
+
+    fn apply_seal(&mut self, seal: &Seal) {
+        self.chains[seal.chain.index()].drop_above(seal.end.height);
+        self.update_settlement(seal.chain);
+        self.remove_expired_producers(seal.chain);
+    }
+
+    /// M9: a chain on which this node has delivered more than its seal allows.
+    pub fn find_passed_seal(&self) -> Option<NodeId> {
+        let mut seals = self.committee.seals();
+        seals
+            .find(|seal| self.get_chain(seal.chain).delivered_height() > seal.end.height)
+            .map(|seal| seal.chain)
+    }
+
+    /// M9: whether `chain` is sealed, and this node has delivered its end.
+    pub(crate) fn has_reached_seal(&self, chain: NodeId) -> bool {
+        self.committee
+            .get_seal(chain)
+            .is_some_and(|seal| self.get_chain(chain).delivered_height() >= seal.end.height)
+    }
+
+    /// S4, M6: whether this node needs whatever its peers have acked.
+    pub(crate) fn is_covering(&self) -> bool {
+        self.is_recovering() || self.has_epoch_ended()
+    }
+
+    /// M7: whether the tip of `chain` moves only for a takeover.
+    pub(super) fn is_tip_frozen(&self, chain: NodeId) -> bool {
+        self.committee.is_removed(chain) && !self.is_covering()
+    }
+
+    /// Whether this node is a voter of the latest epoch, and so may sign batches.
+    pub(crate) fn is_voter(&self) -> bool {
+        self.committee.is_voter(self.node)
     }
 
     /// M10: a recovery covers `q` acks of the latest epoch, so it signs no final ack and needs none.
@@ -201,10 +267,10 @@ impl DurableState {
         self.epochs.entered_epoch < self.committee.epoch()
     }
 
-    /// M1, M5: whether `statement` may be a vote or a report in this node's epoch.
+    /// Whether `statement` may be a vote or a report in this node's epoch.
     #[inline]
     pub(super) fn is_in_entered_epoch(&self, statement: &AckStatement) -> bool {
-        statement.epoch == self.epochs.entered_epoch && !statement.is_final
+        self.entered_committee().is_counted(statement)
     }
 }
 

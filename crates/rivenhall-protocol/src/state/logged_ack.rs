@@ -49,7 +49,7 @@ impl AckStream {
         ack: &VerifiedAck,
         committee: &Committee,
     ) -> LoggedAck {
-        self.0.take_if(|group| group.ack_count == GROUP_ACKS_PER_NODE * committee.size());
+        self.0.take_if(|group| group.ack_count >= GROUP_ACKS_PER_NODE * committee.size());
         let previous = self.get_last_index();
         let tips = self.extend_group(index, committee).compress_tips(ack);
         LoggedAck {
@@ -74,7 +74,7 @@ impl AckStream {
         let tips =
             self.extend_group(index, committee).expand_tips(ack.statement.signer, &ack.tips)?;
         let tips = AckTips { tips, statuses: ack.statuses.clone() };
-        tips.validate(committee).map(|()| tips)
+        tips.validate(committee.resolve_epoch(ack.statement.epoch)?).map(|()| tips)
     }
 
     /// Ensures that no later ack depends on a record up to `last_index`.
@@ -89,7 +89,7 @@ impl AckStream {
 
     fn extend_group(&mut self, index: LogIndex, committee: &Committee) -> &mut TipDictionary {
         let group = self.0.get_or_insert_with(|| Group {
-            dictionary: TipDictionary::new(committee.size(), count_logged_slots(committee.size())),
+            dictionary: TipDictionary::new(0, count_logged_slots(committee.genesis().size())),
             first_index: index,
             last_index: index,
             ack_count: 0,

@@ -158,8 +158,6 @@ impl DurableState {
             epochs: EpochState::default(),
             new_searches: Vec::new(),
         };
-        let is_complete = state.chains.len() == state.committee.size();
-        ensure(is_complete, postcard::Error::DeserializeBadEncoding)?;
         if unmarked.is_some() {
             let Self {
                 release,
@@ -188,6 +186,8 @@ impl DurableState {
         } else {
             state.decode_released_trailer(trailer)?;
         }
+        let is_complete = state.chains.len() == state.committee.size();
+        ensure(is_complete, postcard::Error::DeserializeBadEncoding)?;
         Ok(state)
     }
 
@@ -263,6 +263,12 @@ impl DurableState {
         }
     }
 
+    /// M11: gives each node that the committee has added an empty chain.
+    fn add_chains(&mut self) {
+        self.chains.resize_with(self.committee.size(), Chain::default);
+        self.release.add_chains(self.committee.size());
+    }
+
     fn ack_tips(&mut self, tips: impl Iterator<Item = Tip>) {
         for (chain, tip) in self.chains.iter_mut().zip(tips) {
             while chain.acked_tip().height < tip.height {
@@ -314,7 +320,10 @@ impl DurableState {
         let is_opening_due = delivered.incarnation < self.get_writer_incarnation(sender);
         let opening_count = if is_opening_due { Committee::MAX_OPENING_COUNT } else { 0 };
         let window_batches = self.committee.max_limits().window_batches;
-        delivered.height + self.committee.max_pending_batches().max(window_batches + opening_count)
+        let height = delivered.height
+            + self.committee.max_pending_batches().max(window_batches + opening_count);
+        // M9
+        self.committee.get_seal(sender).map_or(height, |seal| height.min(seal.end.height))
     }
 
     /// The highest height that `certificate` certifies and this node has space for.
@@ -339,7 +348,7 @@ impl DurableState {
 
     /// The peers that this node retains data for.
     pub(crate) fn list_holding_peers(&self) -> impl Iterator<Item = NodeId> {
-        self.committee.node_ids().filter(|&peer| peer != self.node && !self.is_abandoned(peer))
+        self.committee.voter_ids().filter(|&peer| peer != self.node && !self.is_abandoned(peer))
     }
 
     pub(crate) fn chains(&self) -> &[Chain] {

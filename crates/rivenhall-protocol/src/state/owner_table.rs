@@ -25,7 +25,7 @@ pub(crate) struct Assignment {
 }
 
 impl Assignment {
-    fn new_initial(owner: NodeId) -> Self {
+    pub(super) fn new_initial(owner: NodeId) -> Self {
         Self { owner, source: None }
     }
 
@@ -84,7 +84,7 @@ impl OwnerTable {
         self.assign_token(Token::Producer(producer), Assignment::new_initial(owner));
     }
 
-    fn assign_token(&mut self, token: Token, assignment: Assignment) {
+    pub(super) fn assign_token(&mut self, token: Token, assignment: Assignment) {
         let id = *self.roots.entry(assignment).or_insert_with(|| {
             self.links.push(Link::Root { assignment, rank: 0 });
             self.links.len() as SetId - 1
@@ -103,20 +103,23 @@ impl OwnerTable {
         self.assign_token(token, Assignment { owner: recipient, source: Some(source) });
     }
 
-    /// O3, O5: gives `recipient` the tokens that the chain of `source` owns within `dependencies`. A token
+    /// O3, O5: gives `recipient` the tokens that are assigned to `owner` within `dependencies`. A token
     /// whose transfer is concurrent with the handover stays with that chain.
     pub(crate) fn hand_over(
         &mut self,
+        owner: NodeId,
         source: (NodeId, Height),
         dependencies: &Position,
         recipient: NodeId,
         firm: &[NodeId],
     ) {
-        let create_key = |source_batch| Assignment { owner: source.0, source: source_batch };
+        let create_key = |source_batch| Assignment { owner, source: source_batch };
         let ranges = firm.iter().map(|&chain| {
             create_key(Some((chain, Height(0))))..=create_key(Some((chain, dependencies[chain])))
         });
-        let (assignment, mut root) = (Assignment { owner: recipient, source: Some(source) }, None);
+        let assignment = Assignment { owner: recipient, source: Some(source) };
+        // O10: one handover can take the tokens of several owners.
+        let mut root = self.roots.get(&assignment).copied();
         for range in ranges.chain([create_key(None)..=create_key(None)]) {
             for (_, id) in Vec::from_iter(self.roots.extract_if(range, |_, _| true)) {
                 root = Some(self.unite_sets(root.unwrap_or(id), id, assignment));
@@ -231,7 +234,7 @@ mod tests {
             if random.random_bool(0.2) {
                 let dependencies: Position =
                     firm.iter().map(|_| Height(random.random_range(step / 2..step))).collect();
-                table.hand_over((chain, Height(step)), &dependencies, recipient, &firm);
+                table.hand_over(chain, (chain, Height(step)), &dependencies, recipient, &firm);
                 let owned = expected.values_mut().filter(|it| it.owner == chain);
                 owned.filter(|it| it.is_within(&dependencies)).for_each(|it| *it = assignment);
             } else {

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use super::DurableState;
 use super::chain::PendingBatch;
 use super::owner_table::Assignment;
-use super::owners::{Owners, list_created_producers};
+use super::owners::{Owners, find_heir, has_tokens, list_created_producers};
+use crate::membership::committee::Committee;
 use crate::types::batch::VerifiedBatch;
 use crate::types::chain_vector::Position;
 use crate::types::ids::{Height, NodeId};
@@ -55,31 +56,50 @@ impl DurableState {
 
     /// The delivered assignment of `token` in the firm of `node`, which has siblings.
     fn find_assignment(&self, node: NodeId, token: Token) -> Option<Assignment> {
-        let table = self.owners.get_table(self.committee.get_firm_of(node))?;
-        table.get_assignment(token).or_else(|| {
+        let firm = Some(self.committee.get_firm_of(node)).filter(|firm| firm.len() > 1)?;
+        self.owners.get_assignment(firm, token).or_else(|| {
             let is_legacy =
                 matches!(token, Token::Producer(key) if self.get_delivered_number(node, key) > 0);
-            table.get_assignment(Token::LegacyProducers).filter(|_| is_legacy)
+            self.owners.get_assignment(firm, Token::LegacyProducers).filter(|_| is_legacy)
         })
     }
 
     /// The chain of this node's firm that owns `token` at the delivered position. `None` without
     /// siblings, or if the token does not exist there.
     pub fn find_owner(&self, token: Token) -> Option<NodeId> {
-        Some(self.find_assignment(self.node, token)?.owner)
+        Some(find_heir(
+            self.find_assignment(self.node, token)?.owner,
+            self.delivered_position(),
+            &self.committee,
+        ))
     }
 
     /// O2: whether a child of the acked tip of `chain` with `dependencies` may use `token`. They must be
     /// delivered. A token leaves a chain only within it, so no concurrent delivery changes the result.
     pub(crate) fn owns_token(&self, chain: NodeId, token: Token, dependencies: &Position) -> bool {
-        if self.committee.get_firm_of(chain).len() == 1 {
-            return true;
+        self.owns_token_in(&self.committee, chain, token, dependencies)
+    }
+
+    /// `committee` is that of the batch, so a later one changes no result.
+    fn owns_token_in(
+        &self,
+        committee: &Committee,
+        chain: NodeId,
+        token: Token,
+        dependencies: &Position,
+    ) -> bool {
+        if committee.get_firm_of(chain).len() == 1 {
+            // M11: a sibling may join with that ID.
+            return !matches!(token, Token::NodeNamespace(node) if node != chain);
         }
         let acked_height = self.get_chain(chain).acked_tip().height;
         self.find_missing_cut(chain).is_none()
             && !self.pending_transfers.contains(chain, token, acked_height)
             && match (self.find_assignment(chain, token), token) {
-                (Some(it), _) => it.owner == chain && it.is_within(dependencies),
+                (Some(it), _) => {
+                    find_heir(it.owner, dependencies, committee) == chain
+                        && it.is_within(dependencies)
+                }
                 // An undelivered ancestor may have created the producer.
                 (None, Token::Producer(key)) => self.get_chain(chain).get_acked_number(key) > 0,
                 (None, _) => false,
@@ -87,10 +107,10 @@ impl DurableState {
     }
 
     /// O8: the producer's highest number in the firm of `node` that this node has delivered or acked.
-    /// A forked chain's batch counts only once delivered, which it may never be.
+    /// A forked or removed chain's batch counts only once delivered, which it may never be.
     pub(crate) fn get_used_number(&self, node: NodeId, producer: ProducerKey) -> u64 {
         let get_number = |&sender: &NodeId| match self.get_chain(sender) {
-            chain if chain.evidence.is_some() => chain.get_delivered_number(producer),
+            chain if self.needs_closing(sender) => chain.get_delivered_number(producer),
             chain => chain.get_acked_number(producer),
         };
         self.committee.get_firm_of(node).iter().map(get_number).fold(0, u64::max)
@@ -100,9 +120,11 @@ impl DurableState {
     /// child of the acked tip, and its dependencies are delivered, so the result is final.
     pub(super) fn check_ownership(&mut self, sender: NodeId, height: Height) -> bool {
         let batch = self.get_pending(sender, height);
+        let committee = self.get_committee(batch.header.epoch);
         // A transfer of all tokens may move none, as when it follows another.
         let is_owned = |token| {
-            token == Token::All || self.owns_token(sender, token, &batch.header.dependencies)
+            token == Token::All
+                || self.owns_token_in(committee, sender, token, &batch.header.dependencies)
         };
         let is_allowed = |run: &ProducerRun| {
             is_owned(Token::from_message(run.producer, run.first_number))
@@ -122,8 +144,10 @@ impl DurableState {
     /// O9: `batch` has just been delivered.
     pub(super) fn apply_ownership(&mut self, batch: &PendingBatch) {
         let (chain, height) = (batch.header.sender, batch.header.height);
-        let firm = self.committee.get_firm_of(chain);
-        if batch.header.is_legacy() {
+        let committee = self.committee.get_committee(batch.header.epoch).expect("it is verified");
+        let firm = committee.get_firm_of(chain);
+        if !has_tokens(&batch.header, committee) {
+            self.pending_transfers.remove_batch(chain, height);
             return;
         }
         if batch.header.message_count > 0 {
@@ -131,7 +155,7 @@ impl DurableState {
             self.owners.create_producers(firm, chain, producers);
         } else {
             let transfers = self.pending_transfers.remove_batch(chain, height);
-            self.owners.move_tokens(firm, &batch.header, &transfers);
+            self.owners.move_tokens(committee, &batch.header, &transfers);
         }
     }
 

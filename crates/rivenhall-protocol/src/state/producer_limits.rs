@@ -150,21 +150,31 @@ impl DurableState {
         for node in firm {
             self.chains[node.index()].producers.remove_expired(expiry_unix_ms);
         }
+        if firm.contains(&self.node) && !self.committee.genesis().contains(self.node) {
+            self.producer_expiry_unix_ms = expiry_unix_ms.max(self.producer_expiry_unix_ms);
+        }
         if let Some(table) = self.owners.get_table_mut(firm) {
             table.remove_expired(expiry_unix_ms);
         }
     }
 
     fn get_firm_expiry(&self, chain: NodeId) -> u64 {
-        let firm = self.committee.get_firm_of(chain);
-        get_firm_expiry(firm, |node| self.get_chain(node).delivered_header())
+        get_firm_expiry((chain, &self.committee), |node| self.get_chain(node).delivered_header())
     }
 
     /// The sibling whose delivered expiry time is furthest behind that of `sender`.
     fn find_holder(&self, sender: NodeId) -> Option<NodeId> {
         let get_expiry =
             |&node: &NodeId| get_producer_expiry(self.get_chain(node).delivered_header());
-        let slowest = self.committee.list_siblings(sender).min_by_key(get_expiry);
+        let slowest = self
+            .committee
+            .list_siblings(sender)
+            .filter(|&it| {
+                self.get_chain(it).delivered_header().is_some()
+                    || self.committee.genesis().contains(it)
+            })
+            .filter(|&it| !self.has_reached_seal(it))
+            .min_by_key(get_expiry);
         slowest.filter(|sibling| get_expiry(sibling) < get_expiry(&sender))
     }
 }

@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::membership::committee::Committee;
 use crate::state::paged_map::PagedMap;
 use crate::types::header::{Header, get_producer_expiry};
 use crate::types::ids::{Height, NodeId, Sequence};
@@ -22,12 +23,24 @@ pub(crate) struct Producers {
 /// Earlier releases counted fingerprints in these fields, which follow the numbers in the encoding.
 type UnusedFields = (Vec<(Height, Sequence)>, Sequence);
 
-/// O9: no chain of `firm` may use an unnamed producer that was created before this time.
+/// O9: no chain of the firm of `chain` may use an unnamed producer that was created before this time.
 pub(crate) fn get_firm_expiry<'a>(
-    firm: &[NodeId],
+    (chain, committee): (NodeId, &Committee),
     get_header: impl Fn(NodeId) -> Option<&'a Header>,
 ) -> u64 {
-    firm.iter().map(|&node| get_producer_expiry(get_header(node))).min().unwrap_or(0)
+    // O10: a sealed chain uses nothing any more, and an added one adopts what its node has forgotten.
+    let is_ignored = |&node: &NodeId| {
+        committee.is_chain_end(node, get_header(node))
+            || (get_header(node).is_none() && !committee.genesis().contains(node))
+    };
+    let firm = committee.get_firm_of(chain).iter().copied();
+    let expiries =
+        firm.clone().filter(|it| !is_ignored(it)).map(|it| get_producer_expiry(get_header(it)));
+    // After closing batches alone, it would have to refuse every unnamed producer.
+    expiries
+        .min()
+        .filter(|&it| it < u64::MAX || !firm.clone().any(|it| is_ignored(&it)))
+        .unwrap_or(0)
 }
 
 impl Producers {

@@ -238,7 +238,7 @@ impl Record {
         let load_ack =
             |ack: Ack| ack.validate(committee).map(|()| Self::Ack(VerifiedAck(ack).into()));
         let load_peer_ack =
-            |ack: LoggedAck| ack.statement.validate(committee).map(|()| Self::PeerAck(ack));
+            |ack: LoggedAck| ack.statement.validate(committee).map(|_| Self::PeerAck(ack));
         Ok(match codec::decode(&encoded.metadata)? {
             Metadata::Ack(ack) => load_ack(ack.into_owned())?,
             Metadata::LegacyAck(ack) => load_ack(ack.into())?,

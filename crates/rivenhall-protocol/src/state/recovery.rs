@@ -116,7 +116,10 @@ impl DurableState {
             RecoveryRecord::Completion => {
                 self.reset_signed_tip();
                 self.recovery.is_recovering = false;
-                self.recovery.adopted_tips = self.acked_tips().collect();
+                // M11: a node that is still a learner has never been a voter, so it has lost no vote or report.
+                let is_voter = self.is_voter();
+                let tips = self.acked_tips().map(|tip| if is_voter { tip } else { Tip::default() });
+                self.recovery.adopted_tips = tips.collect();
             }
             RecoveryRecord::Unsettled(chains) => self.unsettled = chains.clone(),
             RecoveryRecord::Settled(chain) => _ = self.unsettled.remove(chain),
@@ -154,7 +157,9 @@ impl DurableState {
     }
 
     pub(crate) fn get_incarnation_view(&self) -> IncarnationView {
-        IncarnationView(self.announcements().map(|it| (it.node, it.incarnation)).collect())
+        let announcements =
+            self.announcements().filter(|it| self.entered_committee().is_member(it.node));
+        IncarnationView(announcements.map(|it| (it.node, it.incarnation)).collect())
     }
 
     /// What an ack of this node would state about `chain`.
@@ -168,7 +173,7 @@ impl DurableState {
     }
 
     pub(crate) fn list_tip_entries(&self) -> impl Iterator<Item = TipEntry> {
-        self.committee.node_ids().map(|chain| self.get_tip_entry(chain))
+        self.entered_committee().node_ids().map(|chain| self.get_tip_entry(chain))
     }
 
     /// B8, M5: the acks that pass this test are of this node's epoch and not final, and none supersedes
@@ -191,16 +196,20 @@ impl DurableState {
         !excluded.contains(&statement.signer)
             && statement.version().0 == self.get_incarnation(statement.signer)
             && (statement.incarnations.0.iter()).all(|(node, named)| {
-                *named <= self.get_incarnation(*node) || excluded.contains(node)
+                // M11: a learner is no signer, so a claim about it needs no proof.
+                *named <= self.get_incarnation(*node)
+                    || excluded.contains(node)
+                    || !self.get_committee(statement.epoch).is_voter(*node)
             })
     }
 
-    /// S5: the chains whose adopted tip is not yet delivered, forked or superseded. This node may have
+    /// S5: the chains whose adopted tip is not yet delivered, forked, removed or superseded. This node may have
     /// delivered it before it lost its disk, so its next message must follow it (P4).
     pub(crate) fn list_unresolved_tips(&self) -> impl Iterator<Item = NodeId> {
         let is_unresolved = |&((node, chain), tip): &((NodeId, &Chain), &Tip)| {
             chain.delivered_height() < tip.height
                 && chain.evidence.is_none()
+                && !self.committee.is_removed(node)
                 && tip.incarnation >= self.get_writer_incarnation(node)
         };
         let chains = self.committee.node_ids().zip(&self.chains);

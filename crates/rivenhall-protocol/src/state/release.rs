@@ -77,6 +77,14 @@ impl Release {
         }
     }
 
+    /// M1: the chains that an epoch has added are empty.
+    pub(super) fn add_chains(&mut self, chain_count: usize) {
+        let frontiers = self.frontiers.iter_mut().map(|frontier| &mut frontier.heights);
+        for heights in frontiers.chain([&mut self.heights]).chain(&mut self.archived) {
+            *heights = heights.padded_values().take(chain_count).collect();
+        }
+    }
+
     pub(super) fn delivered_heights(&self) -> &Position {
         &self.get_last_frontier().heights
     }

@@ -22,7 +22,8 @@ impl DurableState {
         counters: &mut Counters,
     ) -> bool {
         let mut has_moved = false;
-        for sender in self.committee.node_ids() {
+        // An ack has no tip of a chain that a later epoch has added.
+        for sender in self.entered_committee().node_ids() {
             while self.can_ack_next(sender, &has_honest_ack, counters)
                 && self.get_chain(sender).acked_cost() < get_max_cost(sender)
             {
@@ -43,10 +44,10 @@ impl DurableState {
     ) -> bool {
         let chain = self.get_chain(sender);
         let Some(batch) = chain.get_next_unacked() else { return false };
-        // B7, O7: a forked chain gets no vote, other than for a handover.
+        // B7, O7, M7: a forked or removed chain gets no new vote, other than for a handover.
         let is_report = batch.header.incarnation < self.get_writer_incarnation(sender);
         let has_siblings = || self.committee.get_firm_of(sender).len() > 1;
-        if chain.evidence.is_some()
+        if (chain.evidence.is_some() || self.is_tip_frozen(sender))
             && !((is_report || batch.header.is_handover()) && has_siblings())
         {
             return false;

@@ -47,7 +47,9 @@ impl DurableState {
                 earlier_ack.filter(ends_eligibility).map(|ack| ack.progress.delivered[node]);
             (node, UnsettledChain { max_slot, max_reported_height, is_overridden: false })
         };
-        let chains = self.committee.node_ids().filter(|_| self.committee.has_early_showing());
+        // M11: a learner shows only what is confirmed.
+        let may_have_shown = self.committee.has_had_early_showing() && self.is_voter();
+        let chains = self.committee.node_ids().filter(|_| may_have_shown);
         chains.map(plan_chain).filter(|(node, it)| !self.is_settled(*node, it)).collect()
     }
 
@@ -55,6 +57,7 @@ impl DurableState {
         let (chain, tip) = (self.get_chain(node), self.get_chain(node).delivered_tip());
         tip.slot() >= unsettled.max_slot
             || chain.is_closed()
+            || self.has_reached_seal(node)
             || unsettled.max_reported_height.is_some_and(|height| tip.height >= height)
     }
 

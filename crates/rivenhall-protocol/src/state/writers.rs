@@ -65,6 +65,7 @@ impl DurableState {
     pub(crate) fn is_writer(&self) -> bool {
         let (chain, signed_tip) = (self.own_chain(), self.writers.signed_tip);
         !self.is_recovering()
+            && self.is_voter()
             && chain.evidence.is_none()
             && Tip::from_header(chain.stored_header()) == signed_tip
             && chain.certified_height() <= signed_tip.height
@@ -93,9 +94,14 @@ impl DurableState {
         (self.writers.signing_incarnation, self.ack_counter)
     }
 
+    /// O7, M7: whether only a closing batch can extend `chain`.
+    pub(crate) fn needs_closing(&self, chain: NodeId) -> bool {
+        self.get_chain(chain).evidence.is_some() || self.committee.is_removed(chain)
+    }
+
     /// B7, O7: whether `chain` can never take another message.
     pub(crate) fn is_chain_ended(&self, chain: NodeId) -> bool {
-        self.get_chain(chain).evidence.is_some() || self.get_chain(chain).is_closed()
+        self.needs_closing(chain) || self.get_chain(chain).is_closed()
     }
 
     /// B7: the proof against `node`, if it is a member that has equivocated on any chain.

@@ -58,9 +58,11 @@ impl AckStatement {
         self.legacy.is_some()
     }
 
-    pub(crate) fn validate(&self, committee: &Committee) -> Result<(), PeerFault> {
+    /// Returns the committee of the statement's epoch, which `latest` or a predecessor must be.
+    pub(crate) fn validate<'a>(&self, latest: &'a Committee) -> Result<&'a Committee, PeerFault> {
+        let committee = latest.resolve_epoch(self.epoch)?;
         committee.check_member(self.signer)?;
-        self.incarnations.validate(committee)
+        self.incarnations.validate(committee).map(|()| committee)
     }
 
     pub(super) fn has_signed_progress(&self, progress: &Progress) -> bool {
@@ -136,9 +138,9 @@ impl Ack {
         AckProof::create_prover(&self.statement, &self.tips)(chain)
     }
 
-    /// Checks that every vector can be indexed by chain.
+    /// Checks that every vector has one entry per chain of its epoch.
     pub(crate) fn validate(&self, committee: &Committee) -> Result<(), PeerFault> {
-        self.statement.validate(committee)?;
+        let committee = self.statement.validate(committee)?;
         self.tips.validate(committee)?;
         self.progress.validate(committee)
     }
@@ -193,14 +195,15 @@ impl AckProof {
         }
     }
 
-    /// Checks everything but the signature. `chain` must be a member's.
+    /// Checks everything but the signature.
     pub(crate) fn verify_content(
         &self,
         chain: NodeId,
         status: TipStatus,
         committee: &Committee,
     ) -> Result<(), PeerFault> {
-        self.statement.validate(committee)?;
+        let committee = self.statement.validate(committee)?;
+        committee.check_member(chain)?;
         let root = match &self.statement.legacy {
             Some(lists) => lists.fold_proof(self, chain, status, committee.size()),
             None => {
@@ -221,7 +224,7 @@ pub struct ReleaseProof {
 
 impl ReleaseProof {
     pub(crate) fn verify(&self, committee: &Committee) -> Result<(), PeerFault> {
-        self.statement.validate(committee)?;
+        let committee = self.statement.validate(committee)?;
         self.progress.validate(committee)?;
         let fault = PeerFault::Ack("progress differs from the signed digest");
         ensure(self.statement.has_signed_progress(&self.progress), fault)?;

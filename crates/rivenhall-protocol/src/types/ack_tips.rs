@@ -99,9 +99,10 @@ impl AckTips {
         self.tips.len()
     }
 
+    /// A chain that a later epoch has added is empty.
     #[inline]
     pub fn get_tip(&self, chain: NodeId) -> Tip {
-        self.tips[chain.index()]
+        self.tips.get(chain.index()).copied().unwrap_or_default()
     }
 
     #[inline]

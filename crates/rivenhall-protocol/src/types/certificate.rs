@@ -92,23 +92,29 @@ pub(crate) fn verify_acks(
     status: TipStatus,
     committee: &Committee,
 ) -> Result<(), PeerFault> {
-    check_signers(acks.iter().map(|ack| &ack.statement), expected_count)?;
+    check_signers(acks.iter().map(|ack| &ack.statement), expected_count, committee)?;
     acks.iter().try_for_each(|ack| ack.verify_content(chain, status, committee))?;
     verify_signatures(acks.iter().map(|ack| &ack.statement), committee)
 }
 
-/// B8: checks that `statements` are of `expected_count` signers, none of which another one supersedes.
+/// B8: checks that `statements` are of `expected_count` voters of `committee`, none of which another one supersedes.
 pub(super) fn check_signers<'a>(
     statements: impl ExactSizeIterator<Item = &'a Signed<AckStatement>> + Clone,
     expected_count: usize,
+    committee: &Committee,
 ) -> Result<(), PeerFault> {
     check(statements.len() == expected_count, "the ack count differs from the quorum")?;
     let signers: BTreeMap<_, _> =
         statements.clone().map(|statement| (statement.signer, statement.version().0)).collect();
     check(signers.len() == statements.len(), "a signer is repeated")?;
     // M6: only acks of one epoch are sure to share an honest signer with the final acks.
-    let epoch = statements.clone().next().map(|statement| statement.epoch);
-    check(statements.clone().all(|it| Some(it.epoch) == epoch), "the acks have different epochs")?;
+    check(
+        statements.clone().all(|it| it.epoch == committee.epoch()),
+        "an ack is of another epoch",
+    )?;
+    // M11
+    signers.keys().try_for_each(|&signer| committee.check_member(signer))?;
+    check(signers.keys().all(|&signer| committee.is_voter(signer)), "a signer is no voter")?;
     // M5
     check(statements.clone().all(|it| !it.is_final), "an ack is final")?;
     let is_superseded = statements

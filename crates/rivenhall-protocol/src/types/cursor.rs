@@ -79,7 +79,7 @@ impl Cursor {
             return Ok(());
         };
         let rule = format!("the committee's senders are 0 to {}", committee.size() - 1);
-        Err(InvalidInput::new("message ID", id, rule))
+        Err(InvalidInput::new("message ID", id, rule).with_unknown_member(true))
     }
 
     /// An opaque string. Its checksum covers the committee digest, because a mistyped cursor or

@@ -10,6 +10,8 @@ pub struct InvalidInput {
     pub parameter: &'static str,
     pub value: String,
     pub rule: String,
+    /// M11: it names a node or a firm that a later epoch may have added.
+    pub is_unknown_member: bool,
 }
 
 impl InvalidInput {
@@ -21,7 +23,11 @@ impl InvalidInput {
         if let Some((offset, _)) = value.char_indices().nth(Self::MAX_VALUE_CHARS) {
             value.replace_range(offset.., "...");
         }
-        Self { parameter, value, rule: rule.into() }
+        Self { parameter, value, rule: rule.into(), is_unknown_member: false }
+    }
+
+    pub(crate) fn with_unknown_member(self, is_unknown_member: bool) -> Self {
+        Self { is_unknown_member, ..self }
     }
 }
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::crypto::signed::{Hashable, Hashed, Signable, Signed};
 use crate::crypto::{Digest, Domain};
-use crate::membership::committee::Committee;
+use crate::membership::committee::{Committee, Role};
 use crate::types::chain_vector::Position;
 use crate::types::error::{PeerFault, ensure};
 use crate::types::ids::{Height, Incarnation, NodeId, Sequence};
@@ -175,6 +175,10 @@ impl HeaderFields {
         } else {
             self.incarnation.check_writer(self.sender, committee)?;
         }
+        check(committee.is_voter(self.signer()), "its signer is no voter")?;
+        let is_open = committee.get_role(self.sender) != Some(Role::Learner)
+            && committee.get_seal(self.sender).is_none();
+        check(is_open, "its chain is a learner's, or sealed")?;
         // O5: so only an opening can follow a handover, and a message's ID names the node that signed it.
         check(!self.is_handover() || self.is_opening(), "a sibling can sign only an opening")?;
         check(self.dependencies.chain_count() == committee.size(), "wrong dependency count")?;

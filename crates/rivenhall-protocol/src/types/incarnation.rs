@@ -62,16 +62,17 @@ impl Incarnation {
         (self.0 & WRITER_FLAG != 0).then_some(NodeId(writer as u16))
     }
 
-    /// O4: only a node of its firm may write `chain`.
+    /// O4: only a voter of its firm may write `chain`.
     pub(crate) fn check_writer(
         self,
         chain: NodeId,
         committee: &Committee,
     ) -> Result<(), PeerFault> {
         committee.check_member(chain)?;
-        let is_allowed =
-            self.get_writer().is_none_or(|it| committee.get_firm_of(chain).contains(&it));
-        ensure(is_allowed, PeerFault::Header("the writer is not a node of the chain's firm"))
+        let is_allowed = self
+            .get_writer()
+            .is_none_or(|it| committee.get_firm_of(chain).contains(&it) && committee.is_voter(it));
+        ensure(is_allowed, PeerFault::Header("the writer is no voter of the chain's firm"))
     }
 
     /// S2: whether the recovery that has announced this incarnation may sign under it.
@@ -113,7 +114,7 @@ impl Announcement {
 impl SignedAnnouncement {
     pub(crate) fn verify(&self, committee: &Committee) -> Result<(), PeerFault> {
         if self.has_writer {
-            self.incarnation.check_writer(self.node, committee)?;
+            self.incarnation.check_writer(self.node, committee.resolve_epoch(self.epoch)?)?;
         }
         let is_consistent = self.has_writer == self.incarnation.get_writer().is_some();
         let is_legacy = !self.has_writer && committee.has_legacy_history();

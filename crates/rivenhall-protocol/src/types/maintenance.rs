@@ -80,6 +80,8 @@ pub struct MaintenanceReport {
     /// G2: some of the unstable ranges that the store holds neither whole nor as a shard.
     pub missing_ranges: Vec<RangeId>,
     pub is_missing_shards: bool,
+    /// G2: by chain, the end of the last range that has a shard.
+    pub compacted: Position,
     /// G5: the maximum of the requests' `peer_releases`. After a restart, it still covers
     /// `snapshot_floor` for every peer that is not abandoned.
     pub peer_releases: Arc<Vec<PeerRelease>>,

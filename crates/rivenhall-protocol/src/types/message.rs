@@ -34,14 +34,27 @@ pub struct Message<'a> {
 }
 
 impl<'a> Message<'a> {
+    /// For a message in a batch of the epoch of `committee`.
     pub fn validate(&self, committee: &Committee) -> Result<(), InvalidInput> {
+        self.validate_with_limit(committee.limits().max_payload_bytes, committee)
+    }
+
+    /// M1: a publish may be the retry of a message that an earlier epoch has certified.
+    pub fn validate_publish(&self, committee: &Committee) -> Result<(), InvalidInput> {
+        self.validate_with_limit(committee.max_limits().max_payload_bytes, committee)
+    }
+
+    fn validate_with_limit(
+        &self,
+        max_payload_bytes: usize,
+        committee: &Committee,
+    ) -> Result<(), InvalidInput> {
         validate_producer_name(self.producer)?;
         validate_subject(self.subject)?;
         if !(1..=MAX_PRODUCER_SEQUENCE).contains(&self.producer_sequence) {
             let rule = format!("expected 1 to {MAX_PRODUCER_SEQUENCE}");
             return Err(InvalidInput::new("producer sequence", self.producer_sequence, rule));
         }
-        let max_payload_bytes = committee.limits().max_payload_bytes;
         if self.payload.len() > max_payload_bytes {
             let rule = format!("the payload is too large; the limit is {max_payload_bytes} bytes");
             return Err(InvalidInput::new("payload size", self.payload.len(), rule));

@@ -154,6 +154,13 @@ impl<'a> CertificateVerifier<'a> {
         if self.last_batch.as_deref() != Some(&message.batch) {
             self.last_batch = Some(message.batch.clone().verify(self.committee)?);
         }
+        // M14: a certificate that was hidden until the seal has delivered nothing.
+        let header = &message.batch.headers[0];
+        let is_sealed = self
+            .committee
+            .get_seal(header.sender)
+            .is_some_and(|seal| header.height > seal.end.height);
+        ensure(!is_sealed, PeerFault::Certificate("the batch is beyond the seal of its chain"))?;
         Ok(message.verify_inclusion(self.committee)?)
     }
 }

@@ -218,7 +218,8 @@ pub struct Requirement {
 
 impl Requirement {
     pub(crate) fn validate(&self, committee: &Committee) -> Result<(), InvalidInput> {
-        let rule = if committee.get_firm_nodes(&self.firm).is_empty() {
+        let is_unknown = committee.get_firm_nodes(&self.firm).is_empty();
+        let rule = if is_unknown {
             "the committee has no such firm"
         } else if !self.producer.is_named() {
             "only a named producer can be required"
@@ -227,7 +228,7 @@ impl Requirement {
         } else {
             return Ok(());
         };
-        Err(InvalidInput::new("requires entry", self, rule))
+        Err(InvalidInput::new("requires entry", self, rule).with_unknown_member(is_unknown))
     }
 }
 

@@ -71,7 +71,12 @@ impl Opening {
             check(!opening.acks.iter().any(is_accused), "the accused node counts twice")?;
             evidence.verify(committee)?;
         }
-        let ack_count = committee.quorum() - usize::from(opening.evidence.is_some());
+        // M6: the reports may be of an earlier epoch than the header.
+        let committee =
+            committee.resolve_epoch(opening.acks.first().map_or(0, |ack| ack.statement.epoch))?;
+        let has_accused_voter =
+            opening.evidence.as_ref().is_some_and(|it| committee.is_voter(it.signer()));
+        let ack_count = committee.quorum() - usize::from(has_accused_voter);
         let status = TipStatus::new_superseded(header.incarnation);
         verify_acks(&opening.acks, ack_count, sender, status, committee)?;
         Ok(opening)

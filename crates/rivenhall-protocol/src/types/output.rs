@@ -232,6 +232,13 @@ pub enum Phase {
     CatchingUp { covered_count: usize, required_count: usize },
     #[error("the node is active")]
     Active,
+    /// M11
+    #[error(
+        "the node is a learner, which delivers and does not publish; the firms must promote it"
+    )]
+    Learner,
+    #[error("the firms have removed the node from the committee; stop it")]
+    Removed,
     #[error(
         "the node has halted, because its key has signed something that its log lacks; make sure \
          that no other copy of it runs, then start it again and it will recover"

@@ -14,7 +14,7 @@ use crate::state::owners::{Creations, Owners, list_created_producers};
 use crate::state::producers::{Producers, get_firm_expiry};
 use crate::state::record::{Delivery, DuplicateRun, Record};
 use crate::types::chain_vector::Position;
-use crate::types::header::SignedHeader;
+use crate::types::header::{Header, SignedHeader};
 use crate::types::ids::{Height, LogIndex, MessageId, NodeId, Sequence};
 use crate::types::outline::History;
 
@@ -67,6 +67,7 @@ impl Snapshot {
         let (start, headers) =
             (self.headers.get_position(), self.headers.advance_to(position, history)?);
         let (mut producers, mut owners) = (self.producers.clone(), self.owners.clone());
+        producers.resize_with(committee.size(), Producers::default);
         let mut creations = Creations::new();
         history.visit_runs(&start, position, |chain, height, runs| {
             producers[chain.index()].insert_batch(runs);
@@ -85,6 +86,7 @@ impl Snapshot {
     /// Takes each chain's part from the snapshot in which it is higher.
     pub fn merge(mut self, other: &Self, committee: &Committee) -> Self {
         let heights = self.headers.get_position();
+        self.add_chains(committee);
         for (chain, _) in other.headers.get_position().entries().filter(|it| heights[it.0] < it.1) {
             let index = chain.index();
             self.headers.0[index].clone_from(&other.headers.0[index]);
@@ -191,10 +193,25 @@ impl Snapshot {
         Ok(duplicates)
     }
 
+    /// M1: the chains that later epochs have added are empty.
+    pub(crate) fn add_chains(&mut self, committee: &Committee) {
+        self.headers.0.resize(committee.size(), None);
+        self.producers.resize_with(committee.size(), Producers::default);
+    }
+
+    /// The same for every node, whatever epochs it knows.
+    pub(crate) fn encode_producers(mut self, committee: &Committee) -> Vec<u8> {
+        let used_count = self.headers.iter().last().map_or(0, |header| header.sender.index() + 1);
+        self.producers.truncate(used_count.max(committee.genesis().size()));
+        crate::wire::codec::encode(&(self.producers, self.owners))
+    }
+
     fn remove_expired(mut self, committee: &Committee) -> Self {
+        self.add_chains(committee);
         for chain in committee.node_ids() {
             let firm = committee.get_firm_of(chain);
-            let expiry_unix_ms = get_firm_expiry(firm, |it| self.headers.0[it.index()].as_deref());
+            let expiry_unix_ms =
+                get_firm_expiry((chain, committee), |it| self.headers.get_header(it));
             self.producers[chain.index()].remove_expired(expiry_unix_ms);
             self.owners
                 .get_table_mut(firm)
@@ -207,7 +224,11 @@ impl Snapshot {
 
 impl SnapshotHeaders {
     pub fn get_height(&self, chain: NodeId) -> Height {
-        self.0[chain.index()].as_ref().map_or(Height(0), |header| header.height)
+        self.get_header(chain).map_or(Height(0), |header| header.height)
+    }
+
+    fn get_header(&self, chain: NodeId) -> Option<&Header> {
+        self.0.get(chain.index())?.as_deref()
     }
 
     pub fn get_position(&self) -> Position {
@@ -216,7 +237,7 @@ impl SnapshotHeaders {
 
     /// The heights above which outlines are needed.
     pub fn get_horizon(&self, committee: &Committee) -> Position {
-        let get_header = |node: NodeId| self.0[node.index()].as_deref();
+        let get_header = |node| self.get_header(node);
         committee.node_ids().map(|it| compute_copy_horizon(committee, it, get_header)).collect()
     }
 
@@ -227,6 +248,7 @@ impl SnapshotHeaders {
         history: &H,
     ) -> Result<Self, H::Error> {
         let mut headers = self.clone();
+        headers.0.resize(self.0.len().max(position.chain_count()), None);
         for (chain, height) in position.entries() {
             if height > self.get_height(chain) {
                 headers.0[chain.index()] = Some(history.load_signed_header(chain, height)?);

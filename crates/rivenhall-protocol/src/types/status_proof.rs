@@ -34,10 +34,9 @@ pub(crate) fn verify_status_quorum(
     proofs: &[StatusProof],
     committee: &Committee,
 ) -> Result<(), PeerFault> {
-    check_signers(proofs.iter().map(|proof| &proof.statement), committee.quorum())?;
+    check_signers(proofs.iter().map(|proof| &proof.statement), committee.quorum(), committee)?;
     for StatusProof { statement, heights_digest, status } in proofs {
         statement.validate(committee)?;
-        ensure(statement.epoch == committee.epoch(), PeerFault::Ack("it is of another epoch"))?;
         let is_signed =
             status.compute_progress_digest(*heights_digest) == statement.progress_digest;
         ensure(is_signed, PeerFault::Ack("the status differs from the signed digest"))?;

@@ -37,7 +37,8 @@ impl<'a> SubmissionBuilder<'a> {
         let home_node = producer.to_key().get_home_node();
         if home_node.is_some_and(|it| !committee.get_firm_of(node).contains(&it)) {
             let rule = "the node that it names is not in this firm";
-            return Err(InvalidInput::new("producer name", producer, rule));
+            return Err(InvalidInput::new("producer name", producer, rule)
+                .with_unknown_member(home_node.is_some_and(|it| !committee.contains(it))));
         }
         let submission = Submission {
             client: ClientId::default(),
@@ -74,7 +75,7 @@ impl<'a> SubmissionBuilder<'a> {
             requires: requires.into(),
             payload,
         };
-        message.validate(self.committee)?;
+        message.validate_publish(self.committee)?;
         self.submission.requirement_count += message.requires.len();
         let offset = self.encoding.len();
         message.encode(&mut self.encoding);

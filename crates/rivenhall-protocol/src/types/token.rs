@@ -80,7 +80,8 @@ impl TokenChanges {
         let changes: Self = codec::decode(&batch.body)?;
         check(changes.count_entries() <= Self::MAX_ENTRY_COUNT, "too many tokens")?;
         for (token, &recipient) in &changes.transfers {
-            let is_sibling = committee.list_siblings(header.sender).any(|it| it == recipient);
+            let mut siblings = committee.resolve_epoch(header.epoch)?.list_siblings(header.sender);
+            let is_sibling = siblings.any(|it| it == recipient);
             check(is_sibling, "the recipient of a token is not a sibling")?;
             check(*token != Token::LegacyProducers, "that token cannot be transferred alone")?;
             // Nodes forget an expired producer at different times.

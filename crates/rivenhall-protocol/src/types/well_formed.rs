@@ -57,7 +57,8 @@ impl OutlineSet {
 
 impl Snapshot {
     pub fn is_well_formed(&self, committee: &Committee) -> bool {
-        [self.headers.0.len(), self.producers.len()] == [committee.size(); 2]
+        self.headers.0.len() == self.producers.len()
+            && committee.check_chain_count(self.producers.len()).is_ok()
             && self.owners.is_well_formed(committee)
             && self.headers.0.iter().zip(committee.node_ids()).all(|(header, chain)| {
                 header.as_ref().is_none_or(|it| {

@@ -80,10 +80,11 @@ pub struct AckEncoder(TipDictionary);
 
 impl AckEncoder {
     pub fn new(committee: &Committee) -> Self {
-        Self(TipDictionary::new(committee.size(), count_stream_slots(committee.size())))
+        // The two ends may know different epochs.
+        let chain_count = committee.genesis().size();
+        Self(TipDictionary::new(chain_count, count_stream_slots(chain_count)))
     }
 
-    /// `ack` must have one entry per node.
     pub fn encode_ack(&mut self, ack: &Ack) -> Encoded {
         let compact = CompactAck {
             statement: ack.statement.clone(),

@@ -90,6 +90,7 @@ pub enum FetchKind {
 }
 
 #[derive(Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a frame lives only while it is encoded or decoded")]
 enum Frame<'a> {
     Ack(Cow<'a, Ack>),
     Batch(Cow<'a, SignedHeader>),
@@ -183,7 +184,7 @@ impl PeerMessage {
     }
 
     /// Decodes messages that arrived together, and verifies the signatures of their acks and batches
-    /// in one operation. One invalid message rejects all. One of an unknown epoch is no fault, and
+    /// in one operation. One invalid message rejects all. One with an unknown epoch or node is no fault, and
     /// becomes [`GovernanceMessage::LaterEpoch`].
     pub fn decode_bundle(
         bundle: impl IntoIterator<Item = UnverifiedMessage>,
@@ -197,7 +198,7 @@ impl PeerMessage {
             UnverifiedMessage::Ack(ack) => Self::check_ack(ack, committee, &mut signatures),
         };
         let tolerate_later_epoch = |result| match result {
-            Err(PeerFault::UnknownEpoch(_)) => {
+            Err(PeerFault::UnknownEpoch(_) | PeerFault::UnknownNode(_)) => {
                 Ok(Self::Governance(GovernanceMessage::LaterEpoch.into()))
             }
             result => result,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::membership::committee::Committee;
 use crate::types::chain_vector::Position;
-use crate::types::error::{PeerFault, ensure};
+use crate::types::error::PeerFault;
 
 /// Ties a response to the time at which it was requested.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,10 +36,7 @@ pub enum Probe {
 impl Probe {
     pub(crate) fn validate(self, committee: &Committee) -> Result<Self, PeerFault> {
         if let Self::Response { delivered, .. } = &self {
-            ensure(
-                delivered.chain_count() == committee.size(),
-                postcard::Error::DeserializeBadEncoding,
-            )?;
+            committee.check_chain_count(delivered.chain_count())?;
         }
         Ok(self)
     }

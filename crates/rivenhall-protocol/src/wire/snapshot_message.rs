@@ -91,14 +91,17 @@ impl SnapshotMessage {
     }
 
     pub(crate) fn validate(&self, committee: &Committee) -> Result<(), PeerFault> {
-        let is_complete = |heights: &Position| heights.chain_count() == committee.size();
+        // M1: the sender may know a later epoch.
+        let is_complete = |heights: &Position| {
+            (committee.genesis().size()..=Committee::MAX_SIZE).contains(&heights.chain_count())
+        };
         let is_valid_id = |ChunkId { position, part }: &ChunkId| match part {
             SnapshotPart::Outlines { after } => is_complete(position) && is_complete(after),
             _ => is_complete(position),
         };
         let is_valid = match self {
             Self::Poll | Self::Release(_) => true,
-            Self::ReleaseRequest(member) => committee.contains(*member),
+            Self::ReleaseRequest(member) => return committee.check_member(*member),
             Self::Offer(SnapshotOffer {
                 floor,
                 deleted,
@@ -112,7 +115,14 @@ impl SnapshotMessage {
                 is_valid_id(chunk) && body.iter().all(|body| Domain::CHUNK.hash(body) == *digest)
             }
         };
-        ensure(is_valid, PeerFault::Snapshot)
+        ensure(is_valid, PeerFault::Snapshot)?;
+        match self {
+            Self::Offer(offer) => committee.check_chain_count(offer.floor.chain_count()),
+            Self::Request { chunk, .. } => {
+                committee.check_chain_count(chunk.position.chain_count())
+            }
+            _ => Ok(()),
+        }
     }
 }
 
@@ -163,7 +173,7 @@ impl ChunkId {
                 if snapshot.headers.get_position() != self.position {
                     return Ok(None);
                 }
-                let bytes = codec::encode(&(snapshot.producers, snapshot.owners));
+                let bytes = snapshot.encode_producers(committee);
                 let remainder = bytes.get(*offset..).unwrap_or_default();
                 remainder[..remainder.len().min(committee.genesis().limits().max_batch_bytes)]
                     .to_vec()

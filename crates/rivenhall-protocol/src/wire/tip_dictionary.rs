@@ -6,6 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::membership::committee::Committee;
 use crate::types::ack::Ack;
 use crate::types::error::{PeerFault, ensure};
 use crate::types::header::Tip;
@@ -47,10 +48,9 @@ impl TipDictionary {
         Self { chain_count, slot_count: 0, shared_slot_count, first_signer: None, tips: Vec::new() }
     }
 
-    /// `ack` must have one tip per chain.
     pub(crate) fn compress_tips(&mut self, ack: &Ack) -> CompactTips {
-        let (mut new_tips, mut slots) = (Vec::new(), vec![NEW_TIP; self.chain_count]);
-        let chains = self.list_chain_slots(ack.signer()).zip(&ack.tips.tips);
+        let (mut new_tips, mut slots) = (Vec::new(), vec![NEW_TIP; ack.tips.chain_count()]);
+        let chains = self.list_chain_slots(ack.signer(), slots.len()).zip(&ack.tips.tips);
         for ((known_tips, tip), slot) in chains.zip(&mut slots) {
             let index = get_slot(tip, known_tips);
             if known_tips[index] == *tip {
@@ -69,10 +69,10 @@ impl TipDictionary {
         CompactTips { new_tips, slots }: &CompactTips,
     ) -> Result<Vec<Tip>, PeerFault> {
         let new_count = slots.iter().filter(|&&slot| slot == NEW_TIP).count();
-        let is_complete = slots.len() == self.chain_count && new_count == new_tips.len();
+        let is_complete = slots.len() <= Committee::MAX_SIZE && new_count == new_tips.len();
         ensure(is_complete, PeerFault::Ack("expected one slot or new tip per node"))?;
         let mut slots = slots.clone();
-        let chains = self.list_chain_slots(signer).zip(&mut slots);
+        let chains = self.list_chain_slots(signer, slots.len()).zip(&mut slots);
         for ((known_tips, slot), tip) in chains.filter(|it| *it.1 == NEW_TIP).zip(new_tips) {
             let index = get_slot(tip, known_tips);
             (known_tips[index], *slot) = (*tip, index as u8);
@@ -86,7 +86,14 @@ impl TipDictionary {
 
     /// One signer never returns to an earlier tip, so a stream has one slot per chain until it
     /// carries a second signer. Most connections of a large committee never do.
-    fn list_chain_slots(&mut self, signer: NodeId) -> impl Iterator<Item = &mut [Tip]> {
+    fn list_chain_slots(
+        &mut self,
+        signer: NodeId,
+        chain_count: usize,
+    ) -> impl Iterator<Item = &mut [Tip]> {
+        // M1: an ack of a later epoch may have more chains.
+        self.chain_count = self.chain_count.max(chain_count);
+        self.tips.resize(self.chain_count * self.slot_count, Tip::default());
         let is_only_signer = *self.first_signer.get_or_insert(signer) == signer;
         let slot_count = if is_only_signer { 1 } else { self.shared_slot_count };
         if slot_count > self.slot_count {

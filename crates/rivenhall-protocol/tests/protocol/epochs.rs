@@ -67,17 +67,24 @@ fn m5_final_ack_is_no_vote() {
 }
 
 #[test]
-fn m5_neither_a_final_ack_nor_its_signers_delivery_is_a_report() {
-    let (mut node, old, _) = end_default_epoch();
-    let batches = old.create_chain(1, 1, "a");
-    node.receive_batches(&batches);
-    node.receive_frame(1, &old.sign_certificate(&batches, 1..4));
-    node.receive_reports([1, 2], &batches[0]);
-    assert_eq!((node.list_delivered(), is_confirmed(&node, "1:1")), (vec![(1, 1)], false));
-    let mut with_final_ack = node.clone();
-    receive_final_acks(&mut with_final_ack, &old, &[3], &[&batches[0]], &[&batches[0]]);
-    node.receive_reports([3], &batches[0]);
-    assert_eq!([&with_final_ack, &node].map(|it| is_confirmed(it, "1:1")), [false, true]);
+fn m5_acks_of_an_ended_epoch_are_reports_only_if_the_voters_stay() {
+    let removal = Change { removed_nodes: [NodeId(4)].into(), ..Change::default() };
+    for (change, has_same_voters) in [(change_window(64), true), (removal, false)] {
+        let old = create_governed_fixture(5, 1);
+        let (mut node, (succession, new)) = (Node::new(&old, 0), old.decide_change(change));
+        let batches = old.create_chain(1, 1, "a");
+        node.receive_certified_batches(&batches);
+        node.receive_frame(1, &succession);
+        let mut with_final_acks = node.clone();
+        receive_final_acks(&mut with_final_acks, &old, &[1, 2, 3], &[&batches[0]], &[&batches[0]]);
+        let mut with_later_acks = node.clone();
+        for signer in 1..4 {
+            with_later_acks.receive_frame(signer, &new.sign_ack(signer, 9, &[], &[&batches[0]]));
+        }
+        node.receive_reports(1..4, &batches[0]);
+        let results = [&node, &with_final_acks, &with_later_acks].map(|it| is_confirmed(it, "1:1"));
+        assert_eq!(results, [has_same_voters, has_same_voters, true]);
+    }
 }
 
 #[test]
@@ -309,4 +316,29 @@ fn m3_false_claim_of_a_later_epoch_costs_one_request_per_interval() {
         peer.filter(|_| matches!(message, PeerMessage::Governance(_)))
     });
     assert_eq!((recipients, node.get_member(1).fault_count), (vec![1, 2], 0));
+}
+
+/// Its consumers must be able to free the space that the rest of its backlog needs.
+#[test]
+fn m5_node_confirms_with_the_reports_of_an_epoch_that_it_cannot_enter_yet() {
+    let mut cluster = start_current_cluster(&create_governed_fixture(4, 1));
+    cluster.submit_change(0, change_window(64));
+    run_without(&mut cluster, 3, SETTLING_TIME);
+    for sender in [0, 1] {
+        cluster.nodes[sender].submit_numbers(1, 1..=1, "payload");
+    }
+    run_without(&mut cluster, 3, SETTLING_TIME);
+    cluster.run_with_network(4 * SETTLING_TIME, |_, destination, message| {
+        let is_withheld = match message {
+            PeerMessage::Batch(batch) => batch.header().sender == NodeId(1),
+            PeerMessage::RangeResponse(_) => true,
+            _ => false,
+        };
+        (destination != 3 || !is_withheld).then_some(MILLISECOND)
+    });
+    let state = cluster.nodes[3].replica.durable_state();
+    assert_eq!(
+        (cluster.nodes[3].get_epoch(), state.confirmed_cursor().covers("0:1".parse().unwrap())),
+        (0, true)
+    );
 }

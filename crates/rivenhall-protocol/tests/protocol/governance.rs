@@ -55,7 +55,7 @@ fn run_without_gossip(cluster: &mut Cluster, duration: Duration) {
 fn accept_window(fixture: &Fixture, attempt: u32, window_batches: usize) -> Vote {
     let successor_digest =
         change_window(window_batches).compute_successor_digest(&fixture.committee);
-    Vote { attempt, acceptance: Some(Acceptance { attempt, successor_digest }) }
+    Vote { attempt, acceptance: Some(Acceptance { attempt, successor_digest }), ..Vote::default() }
 }
 
 #[test]
@@ -258,7 +258,8 @@ fn m2_node_keys_approve_only_the_introduction_of_governance_keys() {
     use GovernanceError::{Approver, ExistingKey, KeysNotIntroduced, MixedChange, TooFewKeys};
     let fixture = Fixture::with_firms(7, 2);
     let committee = &fixture.committee;
-    let add_keys = |firms| Change { added_governance_keys: list_public_keys(firms), limits: None };
+    let add_keys =
+        |firms| Change { added_governance_keys: list_public_keys(firms), ..Change::default() };
     assert!(matches!(change_window(64).validate(committee), Err(KeysNotIntroduced { .. })));
     assert!(matches!(
         add_keys(0..2).validate(committee),

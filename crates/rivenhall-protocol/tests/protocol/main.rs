@@ -20,6 +20,7 @@ mod governance;
 mod harness;
 mod legacy_acks;
 mod limits;
+mod membership;
 mod obstruction;
 mod openings;
 mod producers;

@@ -169,7 +169,7 @@ fn o4_announcement_of_a_sibling_ends_the_votes_for_that_chain_only() {
 fn o4_only_the_named_node_of_the_firm_can_write_a_chain() {
     let fixture = Fixture::with_firms(4, 2);
     let first = fixture.create_chain(0, 1, "a").remove(0);
-    let fault = PeerFault::Header("the writer is not a node of the chain's firm");
+    let fault = PeerFault::Header("the writer is no voter of the chain's firm");
     assert_eq!(fixture.announce_writer(0, 2, 1).decode_frame(&fixture).unwrap_err(), fault);
     assert_eq!(fixture.take_over(2, 1, &first).decode_frame(&fixture).unwrap_err(), fault);
 

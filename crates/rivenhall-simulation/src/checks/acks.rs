@@ -21,11 +21,13 @@ pub(super) fn check_ack(history: &mut History, log: &LogModel, ack: &Ack, covera
     check_release(history, log, &progress.released);
     for (chain, tip) in history.committee.node_ids().zip(ack.tips.iter_tips()) {
         let previous_tip = previous.map_or(Tip::default(), |it| it.get_tip(chain));
-        if history.find_ancestor(tip, previous_tip.height) != previous_tip.digest {
+        // M9: a seal drops what is beyond it.
+        let is_sealed = log.replayed_state.committee().get_seal(chain).is_some();
+        if !is_sealed && history.find_ancestor(tip, previous_tip.height) != previous_tip.digest {
             check_branch_change(history, log, ack, chain, previous_tip);
             coverage.count("B4: acked branch left");
         }
-        if ack.get_entry(chain).is_reported() {
+        if !is_sealed && ack.get_entry(chain).is_reported() {
             check_earlier_votes(history, node, chain, tip);
         }
         cover_branch(history, log, tip.digest, previous_tip.digest);

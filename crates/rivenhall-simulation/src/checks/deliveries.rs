@@ -44,7 +44,13 @@ fn check_votes(
     let description = || format!("node {} certifies {chain}/{height} with {votes:?}", log.node());
     let covering = votes.iter().filter(|(_, tip)| tip.height >= height);
     let signers: BTreeSet<_> = covering.map(|(statement, _)| statement.signer).collect();
-    assert!(signers.len() >= history.compute_quorum(), "B5: no quorum: {}", description());
+    let committee = history.committee.get_committee(votes[0].0.epoch).expect("it is decided");
+    let voter_count = signers.iter().filter(|&&it| committee.is_voter(it)).count();
+    assert!(
+        voter_count >= history.compute_epoch_quorum(committee.epoch()),
+        "B5, M11: no quorum: {}",
+        description()
+    );
     for (statement, tip) in &votes {
         let (signer, incarnation) =
             (statement.signer, statement.incarnations.get_incarnation(statement.signer));
@@ -83,6 +89,11 @@ pub(super) fn check_delivery(
 ) {
     let (node, &Delivery { chain, height, .. }) = (log.node(), delivery);
     let expected_height = log.delivered[chain].next();
+    let is_sealed = history.committee.get_seal(chain).is_some_and(|seal| height > seal.end.height);
+    assert!(
+        !is_sealed || history.committee.is_removed(node),
+        "M9: node {node} delivers {chain}/{height} beyond its seal"
+    );
     assert_eq!(height, expected_height, "P3: node {node} delivers on chain {chain}");
     let Record::Batch(batch) = log.get_record(delivery.batch) else {
         panic!("B5: node {node} delivers {chain}/{height} without its body");

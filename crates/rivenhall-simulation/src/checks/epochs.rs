@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rivenhall_protocol::{Ack, Committee, GovernanceRecord};
+use rivenhall_protocol::{Ack, Ballot, Committee, GovernanceRecord};
 
 use super::history::History;
 use super::log_model::LogModel;
@@ -26,7 +26,9 @@ pub(super) fn check_ack(history: &History, log: &LogModel, ack: &Ack) {
         "M5: node {node} votes in epoch {epoch} again"
     );
     for (&(chain, certified_epoch), certified) in &history.certified_tips {
-        let is_required = certified_epoch < epoch && ack.get_entry(chain).is_reported();
+        let is_required = certified_epoch < epoch
+            && history.committee.get_seal(chain).is_none()
+            && ack.get_entry(chain).is_reported();
         assert!(
             !is_required
                 || history.find_ancestor(ack.get_tip(chain), certified.height) == certified.digest,
@@ -44,6 +46,9 @@ pub(super) fn count_record(world: &mut World, machine: usize, record: &Governanc
         GovernanceRecord::Succession(succession) => &[
             ("M4: change decided in a later attempt", succession.attempt > 0),
             ("M10: recovery skips an epoch", state.is_recovering()),
+            ("M11: learner promoted", !succession.change.promoted_nodes.is_empty()),
+            ("M7: node removed", !succession.change.removed_nodes.is_empty()),
+            ("M9: chain sealed", !succession.change.seals.is_empty()),
         ],
         GovernanceRecord::Entry { uncovered_forks } => &[
             ("M6: epoch entered", true),
@@ -64,8 +69,12 @@ pub(super) fn count_record(world: &mut World, machine: usize, record: &Governanc
 /// M3, M6: an approved change is decided, and every honest node enters its epoch. A succession that only
 /// a liar or a lost disk has held may need another attempt (M4).
 pub(super) fn find_unfinished_change(world: &World) -> Option<String> {
-    let replicas =
-        || world.list_honest_machines().filter_map(|it| Some(&it.process.as_ref()?.replica));
+    let replicas = || {
+        world
+            .list_honest_machines()
+            .filter(|it| world.committee.is_member(it.node))
+            .filter_map(|it| Some(&it.process.as_ref()?.replica))
+    };
     let committees = replicas().map(|replica| replica.durable_state().committee());
     let latest = committees.max_by_key(|committee| committee.epoch())?;
     replicas().find_map(|replica| {
@@ -75,12 +84,14 @@ pub(super) fn find_unfinished_change(world: &World) -> Option<String> {
             return Some(format!("M6: node {node} is still in epoch {epoch}"));
         }
         let mut changes = report.ballots.iter().filter(|it| it.proposal.change.is_some());
-        changes.any(|it| it.proposal.attempt == report.attempt && it.is_complete(latest)).then(
-            || {
-                format!(
-                    "M3: node {node} has an approved change of epoch {epoch}, and no succession"
-                )
-            },
-        )
+        // M9: a seal stays undecided after a later delivery, or while a liar withholds its report.
+        let is_due = |it: &Ballot| {
+            it.proposal.attempt == report.attempt
+                && it.is_complete(latest)
+                && it.proposal.change.as_ref().is_some_and(|it| it.seals.is_empty())
+        };
+        changes.any(is_due).then(|| {
+            format!("M3: node {node} has an approved change of epoch {epoch}, and no succession")
+        })
     })
 }

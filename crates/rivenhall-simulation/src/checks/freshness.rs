@@ -40,7 +40,9 @@ impl ReceivedAcks {
 }
 
 pub(super) fn check_freshness(world: &mut World, id: ProcessId) {
-    let (now, committee) = (world.now, world.committee.clone());
+    let (now, committee) =
+        (world.now, world.get_process(id).replica.durable_state().committee().clone());
+    let quorum = world.history.compute_quorum();
     let node = world.machines[id.machine].node;
     let process = world.get_process(id);
     let freshness = process.replica.status_view().get_freshness();
@@ -50,7 +52,7 @@ pub(super) fn check_freshness(world: &mut World, id: ProcessId) {
         assert!(lag.is_some_and(|it| it <= max_lag), "C1: node {node} is current with lag {lag:?}");
         let peer_count = process.received_acks.0.keys().filter(|&&signer| signer != node).count();
         assert!(
-            peer_count + 1 >= committee.quorum(),
+            peer_count + 1 >= quorum,
             "C1: node {node} is current with acks of {peer_count} peers"
         );
     }
@@ -58,7 +60,12 @@ pub(super) fn check_freshness(world: &mut World, id: ProcessId) {
     for (chain, height) in world.machines[id.machine].log.delivered.entries() {
         let ahead = acks.iter().filter(|ack| ack.progress.delivered[chain] > height);
         let signers = ahead.map(|ack| ack.signer());
-        let peers = Vec::from_iter(signers.filter(|&it| it != node && !world.config.is_faulty(it)));
+        let peers = Vec::from_iter(signers.filter(|&it| {
+            it != node
+                && !world.config.is_faulty(it)
+                && committee.genesis().contains(it)
+                && committee.is_voter(it)
+        }));
         assert!(
             peers.len() <= committee.max_faulty(),
             "C1: node {node} has verified height {height} of chain {chain}; {peers:?} reported more"

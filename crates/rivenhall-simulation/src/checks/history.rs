@@ -78,21 +78,21 @@ impl KnownBatch {
 }
 
 impl History {
-    pub(crate) fn new(committee: SharedCommittee) -> Self {
+    pub(crate) fn new(committee: SharedCommittee, node_count: usize) -> Self {
         Self {
             batches: BTreeMap::new(),
-            chains: vec![Vec::new(); committee.size()],
-            certified: Position::zeroed(committee.size()),
-            released: vec![Position::zeroed(committee.size()); committee.size()],
+            chains: vec![Vec::new(); node_count],
+            certified: Position::zeroed(node_count),
+            released: vec![Position::zeroed(node_count); node_count],
             certifying_votes: BTreeMap::new(),
             certified_tips: BTreeMap::new(),
-            ever_delivered: vec![Position::zeroed(committee.size()); committee.size()],
-            shown: Position::zeroed(committee.size()),
+            ever_delivered: vec![Position::zeroed(node_count); node_count],
+            shown: Position::zeroed(node_count),
             announcements: BTreeSet::new(),
-            shown_by_node: vec![Position::default(); committee.size()],
-            shown_from_memory: vec![Default::default(); committee.size()],
+            shown_by_node: vec![Position::default(); node_count],
+            shown_from_memory: vec![Default::default(); node_count],
             confirmed: Position::default(),
-            confirmed_before_loss: vec![Position::default(); committee.size()],
+            confirmed_before_loss: vec![Position::default(); node_count],
             has_disk_loss: false,
             is_consumer_abandoned: false,
             stopped_firms: BTreeSet::new(),
@@ -107,15 +107,21 @@ impl History {
         }
     }
 
-    /// The smallest size at which any two sets of nodes share more than f.
+    /// The smallest size at which any two sets of voters share more than f, in the epoch where that is least.
     pub(super) fn compute_quorum(&self) -> usize {
-        let node_count = self.chains.len();
-        (node_count + (node_count - 1) / 3 + 1).div_ceil(2)
+        let epochs = (0..=self.committee.epoch()).map(|epoch| self.compute_epoch_quorum(epoch));
+        epochs.min().expect("there is an epoch")
     }
 
-    /// B10
+    pub(super) fn compute_epoch_quorum(&self, epoch: u64) -> usize {
+        let voter_count =
+            self.committee.get_committee(epoch).expect("it is decided").voter_ids().count();
+        (voter_count + (voter_count - 1) / 3 + 1).div_ceil(2)
+    }
+
+    /// B10. No change lowers f.
     pub(super) fn compute_early_quorum(&self) -> usize {
-        self.compute_quorum().min((self.chains.len() - 1) / 3 + 2)
+        self.compute_quorum().min((self.committee.genesis().size() - 1) / 3 + 2)
     }
 
     pub(super) fn insert_batch(&mut self, batch: &Arc<VerifiedBatch>) {

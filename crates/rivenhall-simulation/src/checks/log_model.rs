@@ -74,8 +74,9 @@ impl LogModel {
     }
 
     pub(super) fn truncate(&mut self, record_count: usize) {
-        let genesis = self.replayed_state.committee().genesis().clone();
-        let empty = Self::new(DurableState::new(genesis.into(), self.node()));
+        let admission = self.replayed_state.committee().find_admission(self.node());
+        let empty =
+            Self::new(DurableState::new(admission.expect("it is a member").clone(), self.node()));
         let records = std::mem::replace(self, empty).records;
         records.iter().take(record_count).for_each(|record| self.apply_record(record));
     }

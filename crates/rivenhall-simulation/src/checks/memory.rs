@@ -19,8 +19,11 @@ pub(super) fn check_memory(world: &World, replica: &Replica, status: &Status) {
     check_bound("queued_bytes", status.queued_bytes, max_queued_bytes);
     let max_pending_count = limits.window_batches + limits.window_batches.max(MAX_OPENING_COUNT);
     let max_pending_bytes = 2 * limits.window_bytes + limits.max_batch_bytes;
-    for usage in
-        world.committee.node_ids().map(|member| replica.status_view().get_buffer_usage(member))
+    for usage in replica
+        .durable_state()
+        .committee()
+        .node_ids()
+        .map(|member| replica.status_view().get_buffer_usage(member))
     {
         check_bound("pending_count", usage.pending_count, max_pending_count);
         check_bound("pending_bytes", usage.pending_bytes, max_pending_bytes);

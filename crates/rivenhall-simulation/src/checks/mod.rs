@@ -46,7 +46,12 @@ use crate::world::World;
 impl World {
     /// An honest machine's index is its node's.
     pub(crate) fn list_honest_machines(&self) -> impl Iterator<Item = &Machine> {
-        self.machines.iter().filter(|machine| !machine.is_faulty)
+        self.machines.iter().filter(|machine| !machine.is_faulty && machine.is_member)
+    }
+
+    /// The honest machines whose nodes vote in the latest epoch.
+    pub(crate) fn list_honest_voters(&self) -> impl Iterator<Item = &Machine> {
+        self.list_honest_machines().filter(|machine| self.committee.is_voter(machine.node))
     }
 }
 
@@ -91,7 +96,12 @@ pub(crate) fn check_step(world: &mut World, id: ProcessId) {
         if phase == Phase::Halted {
             let node = world.machines[id.machine].node;
             let has_twin = world.network.twin_machines[node.index()].is_some();
-            assert!(has_twin, "the replica of liar {node} halts at one of its forgeries");
+            let has_passed_seal =
+                world.get_process(id).replica.durable_state().find_passed_seal().is_some();
+            assert!(
+                has_twin || has_passed_seal,
+                "the replica of liar {node} halts at one of its forgeries"
+            );
             machine::stop_process(world, id.machine);
         }
         return;

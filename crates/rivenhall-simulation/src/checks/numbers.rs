@@ -85,7 +85,9 @@ pub(super) fn check_next_numbers(history: &mut History, batch: &VerifiedBatch) {
 
 /// O9: the owners depend on the position alone, whatever a node has skipped or replayed.
 pub(super) fn check_owners(history: &mut History, state: &DurableState) {
-    let position = Vec::from_iter(state.delivered_heights());
+    // O10: a seal lets the firm forget more.
+    let seal_ends = state.committee().seals().map(|seal| seal.end.height);
+    let position = Vec::from_iter(state.delivered_heights().chain(seal_ends));
     let first =
         history.used_numbers.owners.entry(position).or_insert_with(|| state.owners().clone());
     assert_eq!(first, state.owners(), "O9: the owners of node {}", state.node());

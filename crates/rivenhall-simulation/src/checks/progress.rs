@@ -23,7 +23,7 @@ pub(crate) fn start_progress_check(world: &mut World) {
     trace!(world, "the fault phase ends");
     // A node that writes only for queries retries them, and would never end its disk's failure.
     world.machines.iter().for_each(|machine| machine.disk.clear_faults());
-    for node in Vec::from_iter(world.list_honest_machines().map(|machine| machine.node)) {
+    for node in Vec::from_iter(world.list_honest_voters().map(|machine| machine.node)) {
         let name = format!("final-{node}").parse().expect("the name is valid");
         start_producer(world, name, vec![node], 1);
     }
@@ -65,12 +65,22 @@ fn compute_promised_heights(world: &World) -> Position {
         let delivered = world.list_honest_machines().map(|it| it.log.delivered[chain]);
         heights[chain] = delivered.fold(world.history.shown[chain], Height::max);
     }
+    // M9: so may a removed node's.
+    for seal in world.committee.seals() {
+        heights[seal.chain] = seal.end.height;
+    }
     heights
 }
 
 fn find_unresolved_producer(world: &World) -> Option<String> {
     // O4: a liar can stop its own firm, and no other.
     let mut stopped_firms = world.history.stopped_firms.clone();
+    // The clients of a removed node may have no other.
+    let is_departed = |&it: &rivenhall_protocol::NodeId| {
+        world.committee.is_removed(it) && !world.config.is_faulty(it)
+    };
+    let departed_nodes = world.committee.node_ids().filter(is_departed);
+    stopped_firms.extend(departed_nodes.map(|it| world.committee.firm_name(it).into()));
     for machine in &world.machines {
         let mut behaviors = machine.liar.iter().flat_map(|liar| liar.lie_counts().keys());
         if behaviors.any(|it| [Behavior::RepeatTakeovers, Behavior::ForkHandover].contains(it)) {

@@ -24,7 +24,7 @@ pub(crate) fn list_witnesses(world: &World, log: &LogModel) -> Vec<NodeId> {
 pub(super) fn check_phase(world: &mut World, id: ProcessId, phase: &Phase) {
     let (index, response_count) = (id.machine, world.get_process(id).responders.len());
     assert!(
-        matches!(phase, Phase::Checking { .. })
+        matches!(phase, Phase::Checking { .. } | Phase::Removed)
             || response_count + 1 >= world.history.compute_quorum(),
         "S2: node {index} is in the phase {phase:?} after {response_count} responses"
     );
@@ -38,7 +38,7 @@ pub(super) fn check_phase(world: &mut World, id: ProcessId, phase: &Phase) {
         }
         (
             Some(DiskLoss::Silent(witnesses)),
-            Phase::Active | Phase::Settling { .. } | Phase::CatchingUp { .. },
+            Phase::Active | Phase::Learner | Phase::Settling { .. } | Phase::CatchingUp { .. },
         ) => {
             let witnesses = witnesses.clone();
             handle_unrevealed_rollback(world, index, witnesses);

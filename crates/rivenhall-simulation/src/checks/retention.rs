@@ -24,8 +24,9 @@ pub(crate) fn check_maintenance(world: &mut World, id: ProcessId, request: &Main
     if history.has_disk_loss {
         return;
     }
-    for machine in world.list_honest_machines().filter(|it| Some(it.node) != history.abandoned_node)
-    {
+    // A learner holds nothing, so it may be behind when it is promoted.
+    let is_holder = |node| Some(node) != history.abandoned_node && world.genesis.contains(node);
+    for machine in world.list_honest_voters().filter(|it| is_holder(it.node)) {
         assert!(
             machine.log.has_delivered(&request.stable),
             "G1: node {index} takes {:?} for stable before node {} has delivered it",

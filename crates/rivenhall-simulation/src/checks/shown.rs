@@ -136,7 +136,7 @@ fn check_holders(world: &World, chain: NodeId, height: Height, min_count: usize)
             machine.log.delivered[chain] >= height
         }
     };
-    let holder_count = world.list_honest_machines().filter(is_holder).count();
+    let holder_count = world.machines.iter().filter(|it| !it.is_faulty).filter(is_holder).count();
     assert!(
         holder_count + world.config.faulty_nodes.len() >= min_count,
         "B9, B10: {chain}/{height} is shown, and only {holder_count} honest nodes hold it"
@@ -199,9 +199,9 @@ pub(super) fn check_showing(world: &World, machine: usize, id: MessageId) {
             && process.received_reports.eligible_heights.get(&key).is_some_and(|&it| it >= height)
     };
     let state = &machine.log.replayed_state;
-    let peer_count = world.committee.node_ids().filter(is_eligible).count();
+    let peer_count = state.entered_committee().voter_ids().filter(is_eligible).count();
     assert!(
-        peer_count > world.committee.max_faulty()
+        peer_count > state.entered_committee().max_faulty()
             && machine.disk_loss.is_none()
             && state.evidence().all(|evidence| evidence.sender() != id.sender)
             && state.get_writer_incarnation(id.sender) <= header.incarnation,

@@ -70,7 +70,7 @@ pub(crate) fn start_clients(world: &mut World) {
 
 /// It uses all honest nodes of a random firm.
 fn start_honest_producer(world: &mut World, name: ProducerName, message_count: u64) {
-    let mut nodes: Vec<_> = world.list_honest_machines().map(|it| it.node).collect();
+    let mut nodes: Vec<_> = world.list_honest_voters().map(|it| it.node).collect();
     let node = *nodes.choose(&mut world.random).expect("most nodes are honest");
     let name = if world.random.random_bool(0.8) { name.with_home_node(node) } else { name };
     nodes.retain(|&other| world.committee.firm_name(other) == world.committee.firm_name(node));

@@ -31,9 +31,9 @@ pub(crate) struct Takeover {
 }
 
 pub(super) fn start_takeover(world: &mut World) -> Option<()> {
-    let nodes = Vec::from_iter(world.list_honest_machines().map(|machine| machine.node));
+    let nodes = Vec::from_iter(world.list_honest_voters().map(|machine| machine.node));
     let firm = world.committee.get_firm_of(nodes.into_iter().choose(&mut world.random)?);
-    let siblings = world.list_honest_machines().filter(|machine| firm.contains(&machine.node));
+    let siblings = world.list_honest_voters().filter(|machine| firm.contains(&machine.node));
     let mut processes = Vec::from_iter(siblings.filter_map(|machine| machine.process_id()));
     processes.shuffle(&mut world.random);
     let &[old_process, new_process] = processes.first_chunk()?;

@@ -9,7 +9,7 @@ use crate::world::{World, trace};
 
 /// Cuts one honest machine off from soon after the start until the faults end.
 pub(super) fn schedule_absence(world: &mut World) {
-    let honest = Vec::from_iter(world.list_honest_machines().map(|machine| machine.node.index()));
+    let honest = Vec::from_iter(world.list_honest_voters().map(|machine| machine.node.index()));
     let absent = honest[world.random.random_range(..honest.len())];
     let start = world.config.fault_duration / world.random.random_range(8..=64);
     world.schedule(start, move |world| {
@@ -20,7 +20,7 @@ pub(super) fn schedule_absence(world: &mut World) {
 
 /// Always hits the same machine: beside f faulty nodes and lost disks, k leaves one shard to spare.
 pub(super) fn damage_shard_file(world: &mut World) -> Option<()> {
-    let disk = world.list_honest_machines().next()?.disk.clone();
+    let disk = world.list_honest_voters().next()?.disk.clone();
     let names = disk.list_files().ok()?.into_iter().filter(|name| name.ends_with(".shards"));
     let name = names.choose(&mut world.random)?;
     let size_bytes = disk.open_file(&name).ok()?.get_size_bytes().ok()?;

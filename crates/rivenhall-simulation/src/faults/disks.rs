@@ -24,7 +24,8 @@ pub(super) fn has_fault_budget(world: &World, index: usize) -> bool {
     };
     let unsettled_count = world.list_honest_machines().filter(is_unsettled).count();
     world.config.faulty_nodes.len() + lost_count + unsettled_count.saturating_sub(1)
-        < world.committee.max_faulty()
+        < world.genesis.max_faulty()
+        && world.machines[index].is_member
         && !world.machines[index].is_faulty
         && !world.is_healed()
 }
@@ -45,7 +46,8 @@ fn reserve_disk_loss(world: &mut World, index: usize) -> Option<()> {
 pub(super) fn erase_disk(world: &mut World) -> Option<()> {
     let index = draw_victim(world);
     reserve_disk_loss(world, index)?;
-    let state = DurableState::new(world.genesis.clone(), world.machines[index].node);
+    let node = world.machines[index].node;
+    let state = DurableState::new(world.machines[index].admission.clone(), node);
     replace_disk(world, index, MemoryFileSystem::new(), LogModel::new(state), DiskLoss::Evident);
     Some(())
 }

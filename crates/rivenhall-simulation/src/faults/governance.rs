@@ -1,6 +1,6 @@
 //! Firms change the committee while the other faults occur. Proposals overlap, so votes can split (M4).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::RngExt;
@@ -9,6 +9,7 @@ use rivenhall_protocol::{
 };
 
 use super::draw_machine;
+use super::members::{self, draw_member_change};
 use crate::config::create_governance_key;
 use crate::random::{Draw, MILLISECOND, Random};
 use crate::world::{World, trace};
@@ -18,7 +19,12 @@ pub(crate) type ApprovalRecords = BTreeMap<(u64, u32, String), Proposal>;
 
 /// The mix of faults alone would leave most runs in epoch 0.
 pub(super) fn schedule_changes(world: &mut World) {
-    for _ in 0..world.random.draw_one([0, 0, 1, 3]) {
+    if world.config.has_removals {
+        members::follow_members(world);
+    }
+    let change_count =
+        if world.config.has_removals { 12 } else { world.random.draw_one([0, 0, 1, 3]) };
+    for _ in 0..change_count {
         let delay = world.random.random_range(Duration::ZERO..world.config.fault_duration);
         world.schedule(delay, |world| _ = propose_change(world));
     }
@@ -36,16 +42,23 @@ pub(super) fn propose_change(world: &mut World) -> Option<()> {
         Proposal::new(&committee, report.attempt + 1, None)
     } else {
         let repeated = report.proof.justification.as_ref().and_then(|it| it.get_repeated_change());
-        let change =
-            repeated.cloned().unwrap_or_else(|| draw_change(&committee, &mut world.random));
-        Proposal::new(&committee, report.attempt, Some(change))
+        let change = repeated
+            .cloned()
+            .or_else(|| draw_member_change(world, &committee, &report))
+            .unwrap_or_else(|| draw_change(&committee, &mut world.random));
+        let is_absent = !change.seals.is_empty() && world.random.random_bool(0.7);
+        let absent_voters =
+            committee.voter_ids().filter(|&it| is_absent && world.config.is_faulty(it)).collect();
+        Proposal { absent_voters, ..Proposal::new(&committee, report.attempt, Some(change)) }
     };
     ProposalFile::new(proposal.clone(), &report.proof).verify(&committee).ok()?;
     trace!(world, "an operator proposes {proposal:?}");
     let (probability, is_collected) =
         (world.random.draw_one([0.5, 1.0, 1.0, 1.0]), world.random.random_bool(0.7));
     let mut approvals = Vec::new();
-    for firm in committee.firm_names() {
+    let added_firms =
+        proposal.change.iter().flat_map(|it| it.added_firms.keys()).map(String::as_str);
+    for firm in BTreeSet::from_iter(committee.firm_names().chain(added_firms)) {
         let slot = (proposal.epoch, proposal.attempt, firm.to_owned());
         if world.random.random_bool(probability)
             && (proposal.change.is_none()

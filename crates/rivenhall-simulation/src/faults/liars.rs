@@ -27,7 +27,7 @@ pub(super) fn start_liars(world: &mut World) {
     let link_lies = [Behavior::DropPushes, Behavior::FalseAnnouncements, Behavior::RepeatBatches];
     chosen.extend(link_lies.into_iter().filter(|_| random.random_bool(0.1)));
     // S4: an unackable opening obstructs a recovery, and few seeds have space for both within f.
-    if config.faulty_nodes.len() < (config.node_count - 1) / 3 {
+    if config.faulty_nodes.len() < (config.node_count - config.joiner_count - 1) / 3 {
         let obstructions = [Behavior::BogusOpening, Behavior::WithholdOpening];
         chosen.extend(obstructions.into_iter().filter(|_| random.random_bool(0.75)));
     }

@@ -80,7 +80,7 @@ pub(super) fn cut_links(
 
 /// Cuts all links of machine `index` to the committee, until [`reconnect_machine`].
 pub(crate) fn isolate_machine(world: &mut World, index: usize) {
-    for other in (0..world.committee.size()).filter(|&other| other != index) {
+    for other in (0..world.config.node_count).filter(|&other| other != index) {
         world.network.links[index][other].partition_count += 1;
         world.network.links[other][index].partition_count += 1;
     }
@@ -88,7 +88,7 @@ pub(crate) fn isolate_machine(world: &mut World, index: usize) {
 }
 
 pub(crate) fn reconnect_machine(world: &mut World, index: usize) {
-    for other in (0..world.committee.size()).filter(|&other| other != index) {
+    for other in (0..world.config.node_count).filter(|&other| other != index) {
         world.network.links[index][other].partition_count -= 1;
         world.network.links[other][index].partition_count -= 1;
     }

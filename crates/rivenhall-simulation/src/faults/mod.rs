@@ -7,6 +7,7 @@ mod governance;
 pub(crate) mod liars;
 mod links;
 mod machines;
+mod members;
 mod twins;
 
 use std::time::Duration;

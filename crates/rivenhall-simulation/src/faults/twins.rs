@@ -46,7 +46,8 @@ fn copy_memory(world: &mut World, original: usize, twin: usize) {
     {
         twin.replica = original.replica.clone();
         twin.clock_offset = original.read_clock(world.now);
-        world.committee.node_ids().for_each(|peer| twin.replica.handle_disconnected(peer));
+        let peers = twin.replica.durable_state().committee().node_ids();
+        peers.for_each(|peer| twin.replica.handle_disconnected(peer));
     }
 }
 

@@ -52,7 +52,7 @@ impl Claims {
             self.incarnations.insert(context.node, context.incarnation);
         }
         let is_recovering =
-            self.incarnations.get(&peer) > Some(&self.tips[peer.index()].incarnation);
+            self.incarnations.get(&peer) > self.tips.get(peer.index()).map(|it| &it.incarnation);
         if is_recovering && context.should_lie(Behavior::FalseReplies) {
             self.tips.fill(Tip::default());
             if context.rng.random_bool(0.25) {
@@ -62,7 +62,7 @@ impl Claims {
         }
         if context.should_lie(Behavior::WithholdAcks) {
             for chain in context.peer_ids().filter(|&chain| context.is_honest(chain)) {
-                self.tips[chain.index()] = Tip::default();
+                self.tips.get_mut(chain.index()).into_iter().for_each(|tip| *tip = Tip::default());
             }
         }
         if context.should_lie(Behavior::ZeroProgress) {
@@ -77,7 +77,7 @@ impl Claims {
             self.is_final = context.rng.random();
         }
         if context.draw_lie(Behavior::FalseProgress, 0.5) {
-            let index = context.draw_node().index();
+            let index = context.draw_node().index() % self.tips.len();
             let height = context.draw_height_above(self.tips[index].height);
             self.tips[index].height = height;
             self.progress.delivered[NodeId(index as u16)] = height;

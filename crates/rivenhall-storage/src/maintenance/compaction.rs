@@ -95,14 +95,15 @@ impl Maintainer {
         let Compaction { pace, certificates, .. } = &mut self.compaction;
         let extra_count =
             if pace.is_urgent() { self.store.options.extra_compaction_threads } else { 0 };
-        let EncodingRound { remaining, shards, failure, .. } = EncodingRound::run(
-            range_ends,
-            step,
-            certificates,
-            pace,
-            remaining_bytes,
-            1 + extra_count,
-        );
+        let EncodingRound { remaining, shards, failure, has_foreign_range, .. } =
+            EncodingRound::run(
+                range_ends,
+                step,
+                certificates,
+                pace,
+                remaining_bytes,
+                1 + extra_count,
+            );
         let is_done = remaining.is_empty();
         shards.into_iter().for_each(|shard| self.add_shard(step, shard));
         match failure {
@@ -111,6 +112,7 @@ impl Maintainer {
                 Ok(Progress::Blocked)
             }
             Some((_, error)) => Err(error),
+            None if has_foreign_range => self.write_shards(Progress::Blocked),
             None if is_done => self.write_shards(Progress::Done),
             None if self.is_buffer_full() => self.write_shards(Progress::Incomplete),
             None => Ok(Progress::Incomplete),
@@ -232,13 +234,14 @@ impl Maintainer {
         if self.store.shards.take_damage_flag() {
             self.compaction.intact_counts.clear();
         }
-        self.compaction.intact_counts.resize(self.store.committee.size(), 0);
+        let chains = self.store.committee.node_ids();
+        self.compaction.intact_counts.resize(chains.clone().count(), 0);
         let mut missing = Vec::from_iter(self.compaction.unreadable.take());
         // An archive that has not answered yet may hold them.
         if self.is_buffer_full() || self.store.archive.get().is_some_and(|it| !it.is_open()) {
             return Ok(Vec::new());
         }
-        for chain in self.store.committee.node_ids() {
+        for chain in chains {
             let skipped = self.store.catalog.read().progress.get_skipped(chain);
             let floor = std::cmp::max_by_key(self.get_floor(chain), skipped, |it| it.height);
             missing.extend(self.list_missing_below(step, chain, floor)?);

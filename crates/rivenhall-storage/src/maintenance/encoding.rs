@@ -21,6 +21,8 @@ pub(super) struct EncodingRound<'a> {
     pub(super) remaining: &'a [Arc<Delivery>],
     pub(super) shards: Vec<EncodedShard>,
     pub(super) failure: Option<(RangeId, StorageError)>,
+    /// M13: a range is of an epoch with other voters, for which `quorum_delivered` proves nothing.
+    pub(super) has_foreign_range: bool,
     pace: &'a mut Pace,
     /// The round ends when either reaches zero.
     input_allowance_bytes: usize,
@@ -41,6 +43,7 @@ impl<'a> EncodingRound<'a> {
             remaining: range_ends,
             shards: Vec::new(),
             failure: None,
+            has_foreign_range: false,
             pace,
             input_allowance_bytes: thread_count * MAX_THREAD_BYTES,
             output_allowance_bytes,
@@ -61,6 +64,14 @@ impl<'a> EncodingRound<'a> {
         let (store, reader) = (&step.reader.store, step.reader.keep_segments_open());
         for last in std::iter::from_fn(|| round.lock().take_range_end()) {
             match ignore_deleted(load_range(last, certificates, &reader)) {
+                Ok(Some((_, proof)))
+                    if !store
+                        .committee
+                        .get_coding_committee(&proof.certificate.headers[0])
+                        .has_same_voters(&store.committee) =>
+                {
+                    round.lock().has_foreign_range = true;
+                }
                 Ok(Some((batches, proof))) => {
                     let shard =
                         EncodedShard::new(&batches, &proof, &step.request.correctable, store);
@@ -82,6 +93,7 @@ impl<'a> EncodingRound<'a> {
     fn take_range_end(&mut self) -> Option<&'a Arc<Delivery>> {
         let may_continue = !self.remaining.is_empty()
             && self.failure.is_none()
+            && !self.has_foreign_range
             && self.input_allowance_bytes > 0
             && self.output_allowance_bytes > 0
             && self.pace.request_range();

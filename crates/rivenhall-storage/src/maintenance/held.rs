@@ -66,6 +66,7 @@ impl SegmentUsage {
                     Some(reader.store.catalog.read().manifest.carried.get(&batch)?.size_bytes)
                 })
                 .or_else(|| reader.query_index_at(batch, |index| find_size(index, batch)).ok()?);
+            self.chains.resize_with(self.chains.len().max(chain.index() + 1), ChainUsage::default);
             let usage = &mut self.chains[chain.index()];
             usage.last_height = height;
             usage.batch_count += 1;
@@ -132,7 +133,7 @@ impl HeldSpaceMeter {
             let usage = self.0.entry(extent.start).or_insert_with(|| SegmentUsage {
                 next_index: extent.start,
                 size_bytes: 0,
-                chains: vec![ChainUsage::default(); deletable.chain_count()],
+                chains: Vec::new(),
             });
             if usage.next_index < extent.end && scan_count < MAX_SCANS_PER_STEP {
                 usage.scan_records(extent.start, reader);
@@ -148,8 +149,9 @@ impl HeldSpaceMeter {
         deletable: &Position,
         shard_threshold: u64,
     ) -> HeldSpace {
-        let mut held =
-            HeldSpace { chain_bytes: vec![0; deletable.chain_count()], ..HeldSpace::default() };
+        let chain_count =
+            self.0.values().map(|it| it.chains.len()).fold(deletable.chain_count(), usize::max);
+        let mut held = HeldSpace { chain_bytes: vec![0; chain_count], ..HeldSpace::default() };
         // Segments are deleted in order, so those behind a whole one stay whole too. That includes
         // their stable batches: a liar may release its own chain and hold another.
         let mut is_behind_whole_segment = false;

@@ -147,6 +147,12 @@ impl Maintainer {
     ) -> Result<MaintenanceReport> {
         self.store.write_failure.lock().take().map_or(Ok(()), Err)?;
         self.stable.raise_to(&request.stable);
+        // M1
+        if request.peer_releases.len() > self.peer_releases.len() {
+            let release =
+                PeerRelease { heights: Position::zeroed(request.peer_releases.len()), proof: None };
+            Arc::make_mut(&mut self.peer_releases).resize(request.peer_releases.len(), release);
+        }
         for (index, proof) in request.peer_releases.iter().enumerate() {
             let known = &mut Arc::make_mut(&mut self.peer_releases)[index];
             known.heights.raise_to(&request.released_by_all);
@@ -184,6 +190,7 @@ impl Maintainer {
         let search = Step { dispensable: &unneeded, ..step };
         report.missing_ranges = ignore_lost(self.list_missing_ranges(&search))?.unwrap_or_default();
         report.is_missing_shards = self.check_missing_shards(&search, &report.missing_ranges);
+        report.compacted = self.store.shards.list_last_heights(&self.store.committee);
         report.held = self.held_space.measure_space(&step);
         report.held.reclaimable_bytes += self.discarded.get_size_bytes() + self.carry_garbage_bytes;
         report.disk = self.measure_disk()?;

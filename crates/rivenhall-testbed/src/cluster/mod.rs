@@ -1,5 +1,6 @@
 //! This machine's part of the cluster under test: node processes, and the faults done to them.
 
+mod governance;
 mod launch;
 mod monitor;
 mod node;
@@ -13,6 +14,7 @@ use anyhow::{Context, Result};
 use futures::{TryStreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rivenhall_api::CommitteeFile;
+use rivenhall_node::provision::ClusterLayout;
 use tokio::task::JoinSet;
 
 use self::{launch::NodeCommand, monitor::NodeMonitor, node::SupervisedNode};
@@ -36,6 +38,7 @@ pub(crate) struct Cluster {
     nodes: Vec<SupervisedNode>,
     /// `None` if the nodes connect directly.
     wan: Option<Wan>,
+    key_layout: ClusterLayout,
 }
 
 /// Gives access to the nodes' records while the cluster runs.
@@ -65,7 +68,11 @@ impl Cluster {
             commands.push((command, records.remove(&index).unwrap_or_default()));
         }
         let spawn_node = |(command, record)| SupervisedNode::spawn(command, scenario, record);
-        Ok(Self { nodes: commands.into_iter().map(spawn_node).collect::<Result<_>>()?, wan })
+        Ok(Self {
+            nodes: commands.into_iter().map(spawn_node).collect::<Result<_>>()?,
+            wan,
+            key_layout: setup.key_layout.clone(),
+        })
     }
 
     pub(crate) async fn wait_until_ready(&mut self, scenario: &Scenario) -> Result<()> {
@@ -108,6 +115,7 @@ impl Cluster {
         Err(tokio::select! {
             Err(error) = join_nodes(node_faults) => error,
             Err(error) = starvation::run_faults(&scenario.faults, &own_nodes, clock) => error,
+            Err(error) = governance::run_changes(&scenario.faults, own_nodes.contains(&0).then_some(&self.key_layout), clock) => error,
             error = run_network_faults(self.wan.as_mut(), &scenario.faults, clock) => error,
         })
     }

@@ -131,6 +131,7 @@ impl SupervisedNode {
             FaultAction::ExternalOutage { .. }
             | FaultAction::StarveCpu { .. }
             | FaultAction::Partition { .. }
+            | FaultAction::ChangeCommittee { .. }
             | FaultAction::Heal {} => {}
         }
         Ok(())

@@ -78,12 +78,20 @@ pub(crate) enum FaultAction {
         #[serde(default)]
         one_way: bool,
     },
+    /// Every firm approves the change, and node 0 gets the approvals. A removed node must be killed.
+    ChangeCommittee {
+        window_batches: Option<usize>,
+        #[serde(default)]
+        remove: Vec<usize>,
+        #[serde(default)]
+        seal: Vec<usize>,
+    },
     // A unit variant would accept unknown keys.
     Heal {},
 }
 
 impl FaultAction {
-    /// Empty for a network fault.
+    /// Empty for a network fault or a committee change.
     pub(crate) fn get_nodes(&self) -> &[usize] {
         match self {
             Self::Kill { nodes }
@@ -97,7 +105,7 @@ impl FaultAction {
             | Self::SlowDisk { nodes, .. }
             | Self::StarveCpu { nodes, .. }
             | Self::ExternalOutage { nodes, .. } => nodes,
-            Self::Partition { .. } | Self::Heal {} => &[],
+            Self::Partition { .. } | Self::ChangeCommittee { .. } | Self::Heal {} => &[],
         }
     }
 
@@ -123,7 +131,12 @@ struct ClusterState {
 impl ClusterState {
     fn apply_action(&mut self, action: &FaultAction, topology: &Topology) -> Result<()> {
         use NodeState::{Killed, Paused, Running};
-        if !matches!(action, FaultAction::Partition { .. } | FaultAction::Heal {}) {
+        if !matches!(
+            action,
+            FaultAction::Partition { .. }
+                | FaultAction::ChangeCommittee { .. }
+                | FaultAction::Heal {}
+        ) {
             ensure!(!action.get_nodes().is_empty(), "nodes is empty; list at least one node");
             topology.validate_nodes("nodes", action.get_nodes())?;
         }
@@ -164,6 +177,12 @@ impl ClusterState {
                 );
                 topology.validate_nodes("sides", &sides.concat())?;
                 self.is_partitioned = true;
+            }
+            FaultAction::ChangeCommittee { remove, seal, .. } => {
+                for (key, nodes) in [("remove", remove), ("seal", seal)] {
+                    topology.validate_nodes(key, nodes)?;
+                    self.set_states(nodes, &[Killed], Killed)?;
+                }
             }
             FaultAction::Heal {} => {
                 ensure!(self.is_partitioned, "there is no partition to heal; add one before it");

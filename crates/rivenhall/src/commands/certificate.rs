@@ -82,7 +82,7 @@ fn verify_certificate(
         format!("Epoch:\t{}", committee.epoch()),
         format!("Payload:\t{payload_result}"),
     ]);
-    let (id, quorum, size) = (certificate.id, committee.quorum(), committee.size());
+    let (id, quorum, size) = (certificate.id, committee.quorum(), committee.voter_count());
     print_line(format_args!("valid: {quorum} of {size} nodes certified message {id}\n{fields}"))
 }
 

@@ -19,7 +19,7 @@ pub(crate) enum Command {
     /// Combine the firms' member files into a committee file
     ///
     /// The same member files give the same bytes in any order. An existing output file keeps its
-    /// format and limits, and is replaced only if the digest stays the same.
+    /// format, limits and history, and is replaced only if the digest stays the same.
     Assemble {
         /// The member.toml of every firm
         #[arg(value_name = "MEMBER_FILE", required = true)]
@@ -66,11 +66,10 @@ fn assemble_committee(
     let existing = existing.transpose().context("--output exists, and is not a committee file")?;
     let limits = limits_path.map(load_toml).transpose()?;
     let limits = limits.or_else(|| existing.as_ref().map(|(file, _)| file.limits.clone()));
-    let format = existing.as_ref().map_or(Some(Committee::FORMAT), |(file, _)| file.format);
-    let mut assembled =
-        AssembledCommittee::with_format(member_paths, limits.unwrap_or_default(), format)?;
-    if let Some((_, existing)) = existing {
-        assembled = assembled.omit_added_keys(&existing)?;
+    let existing = existing.map(|(_, committee)| committee);
+    let assembled =
+        AssembledCommittee::new(member_paths, limits.unwrap_or_default(), existing.as_ref())?;
+    if let Some(existing) = existing {
         ensure!(
             existing.digest() == assembled.committee.digest(),
             "--output {} has other signing keys, firms or limits, and its nodes could not use the \
@@ -94,12 +93,13 @@ fn check_committee(path: &Path, member_path: Option<PathBuf>) -> Result<()> {
 
 fn print_report(file: &CommitteeFile, committee: &Committee) -> Result<()> {
     let max_faulty = committee.max_faulty();
-    let firms = count_nodes(file.nodes.iter().map(|node| node.firm.clone()));
+    let voters = file.nodes.iter().filter(|node| committee.is_voter(node.id));
+    let firms = count_nodes(voters.clone().map(|node| node.firm.clone()));
     // Two spellings of one region would overstate the tolerance.
-    let regions = count_nodes(file.nodes.iter().map(|node| node.normalize_region()));
+    let regions = count_nodes(voters.map(|node| node.normalize_region()));
     print_line(format_table([
-        format!("Digest:\t{}", committee.digest()),
-        format!("Nodes (n):\t{}", committee.size()),
+        format!("Digest:\t{}", committee.genesis_digest()),
+        format!("Nodes (n):\t{}", committee.voter_count()),
         format!("Tolerated faults (f):\t{max_faulty}"),
         format!("Quorum (q):\t{}", committee.quorum()),
         format!("Firms:\t{}", describe_groups(&firms)),

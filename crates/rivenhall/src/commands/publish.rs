@@ -10,9 +10,11 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::Args;
 use rivenhall_api::MAX_DEPENDENCY_TIMEOUT;
-use rivenhall_client::{PendingOutcome, Producer, ProducerOptions, Publication, PublishError};
+use rivenhall_client::{
+    Client, PendingOutcome, Producer, ProducerOptions, Publication, PublishError,
+};
 use rivenhall_protocol::{
-    Digest, InvalidInput, MessageId, NodeId, ProducerName, Receipt, Requirement, Sequence,
+    Digest, InvalidInput, Limits, MessageId, NodeId, ProducerName, Receipt, Requirement, Sequence,
     validate_subject,
 };
 use rustix::fs::{OFlags, fcntl_getfl};
@@ -23,7 +25,7 @@ use tokio::sync::mpsc;
 use crate::arguments::{MIN_TIMEOUT, ProfileArgument, parse_timeout};
 use crate::blocking_stream::BlockingStream;
 use crate::exit_status;
-use crate::input::{Framing, PayloadReader};
+use crate::input::{Framing, InvalidPayload, PayloadReader};
 use crate::output::JsonLineWriter;
 
 /// Messages whose receipt is not printed yet. This sustains 200,000 messages a second at a receipt
@@ -105,11 +107,10 @@ pub(super) async fn run(arguments: Arguments) -> Result<()> {
     let client = arguments.profile.connect_client().await?;
     let options = arguments.create_producer_options(client.node_ids().len());
     let producer = client.create_producer(options)?;
-    let max_payload_bytes = client.committee().limits().max_payload_bytes;
 
     let arguments = Arc::new(arguments);
     let (sender, receiver) = mpsc::channel(MAX_PENDING_MESSAGES);
-    let queueing = queue_messages(arguments.clone(), producer, max_payload_bytes, sender);
+    let queueing = queue_messages(arguments.clone(), producer, client, sender);
     let reader = tokio::task::spawn_blocking(|| Handle::current().block_on(queueing));
     print_receipts(&arguments, receiver, output).await?;
     // An input error is reported after the receipts of the messages before it.
@@ -120,7 +121,7 @@ pub(super) async fn run(arguments: Arguments) -> Result<()> {
 async fn queue_messages(
     arguments: Arc<Arguments>,
     producer: Producer,
-    max_payload_bytes: usize,
+    client: Client,
     outcomes: mpsc::Sender<(Position, PendingOutcome)>,
 ) -> Result<()> {
     let mut producer_sequence = arguments.first_sequence;
@@ -129,10 +130,22 @@ async fn queue_messages(
             let remedy = arguments.describe_continuation(producer_sequence);
             format!("cannot open {}{remedy}", path.display())
         })?;
-        let mut reader = PayloadReader::new(source, arguments.get_framing(), max_payload_bytes);
+        let mut reader =
+            PayloadReader::new(source, arguments.get_framing(), Limits::MAX_PAYLOAD_BYTES);
         while let Some(payload) = reader.read_payload().transpose() {
             let position =
                 Position { file_index, line_number: reader.line_number(), producer_sequence };
+            let size_bytes = match payload.as_ref().map_err(|error| error.downcast_ref()) {
+                Ok(payload) => payload.len(),
+                Err(Some(InvalidPayload::Oversized { .. })) => usize::MAX,
+                Err(_) => 0,
+            };
+            let max_payload_bytes = client.resolve_payload_limit(size_bytes).await;
+            let payload = if size_bytes > max_payload_bytes {
+                Err(InvalidPayload::Oversized { max_payload_bytes }.into())
+            } else {
+                payload
+            };
             let payload = payload.with_context(|| {
                 arguments.describe_position(position)
                     + &arguments.describe_continuation(producer_sequence)

@@ -53,7 +53,10 @@ fn format_summary(report: &StatusReport) -> String {
             Some(reason) => format!("State:\tnot ready: {reason}"),
         },
         format!("Quorum:\t{}", describe_quorum(report)),
-        format!("Unreachable:\t{}", format_members(|member| !member.is_connected())),
+        format!(
+            "Unreachable:\t{}",
+            format_members(|member| member.is_member() && !member.is_connected())
+        ),
         format!("Lagging:\t{}", format_members(|member| member.lagging)),
         format!("Blocked:\t{}", format_lines(report.list_blockers())),
         format!("Equivocated:\t{}", format_members(|member| member.equivocating)),
@@ -82,7 +85,8 @@ fn format_summary(report: &StatusReport) -> String {
 fn describe_quorum(report: &StatusReport) -> String {
     let StatusReport { committee_size, quorum, quorum_slack, .. } = report;
     let answer = if report.has_quorum { "yes" } else { "no" };
-    let reachable = report.members.iter().filter(|member| member.is_connected());
+    let reachable =
+        report.members.iter().filter(|member| member.is_voter() && member.is_connected());
     let stalled_count = reachable.clone().filter(|member| !member.available).count();
     format!(
         "{answer}, slack {quorum_slack} ({} of {committee_size} nodes reachable, {stalled_count} of \
@@ -109,7 +113,13 @@ fn format_member_row(member: &MemberReport) -> String {
     [
         member.node.to_string(),
         member.firm.clone(),
-        member.connection.to_owned(),
+        if member.is_voter() {
+            member.connection.to_owned()
+        } else if member.is_member() {
+            format!("{} ({})", member.connection, member.role)
+        } else {
+            member.role.clone()
+        },
         member.region.escape_debug().to_string(),
         member.round_trip_us.map_or("-".to_owned(), format_round_trip),
         format!("{} s ({} batches)", member.lag_s, member.lag_batch_count),

@@ -43,8 +43,13 @@ impl Workspace {
 
     /// Like [`Self::generate`], with limits that allow a disk budget of 16 MiB.
     pub(crate) fn generate_with_small_ranges() -> Self {
-        let workspace = Self::new();
-        let mut plan = ClusterPlan::new_local(NODE_COUNT, 2, workspace.base_port()).unwrap();
+        Self::generate_small_cluster(NODE_COUNT)
+    }
+
+    /// It also reserves the ports of one more node.
+    pub(crate) fn generate_small_cluster(node_count: usize) -> Self {
+        let workspace = Self::with_node_count(node_count + 1);
+        let mut plan = ClusterPlan::new_local(node_count, 2, workspace.base_port()).unwrap();
         plan.limits.range_bytes = 256 << 10;
         generate_cluster(&plan, workspace.directory.path()).unwrap();
         workspace

@@ -60,6 +60,8 @@ impl Workspace {
 async fn firms_change_a_limit() {
     let cluster = Cluster::start().await;
     assert_eq!(cluster.get_committee_status("firm-0").await["epoch"], 0);
+    let retry = async |node| cluster.publish(node, "--producer large", &"a".repeat(5000)).await;
+    retry("node-0").await.expect_success();
     let change = "limits.max_payload_bytes from 1048576 to 4096";
     let limits = "\u{feff}[limits]\r\n\r\nmax_payload_bytes = 4096\r\n";
     cluster.propose_limits("small", limits).await.expect_output(&[change]);
@@ -91,6 +93,9 @@ async fn firms_change_a_limit() {
             .expect_failure(FAILED, &["for epoch 0", "in epoch 1"]);
     }
     cluster.run("status --profile firm-0/client.toml").await.expect_output(&["Epoch: 1"]);
+    for node in ["node-0", "node-1"] {
+        assert_eq!(retry(node).await.expect_json_lines()[0]["id"], "0:1");
+    }
     cluster.publish("node-2", "", &"a".repeat(4096)).await.expect_success();
     let result = cluster.publish("node-2", "", &"a".repeat(4097)).await;
     assert!(result.status != Some(0) && result.stderr.contains("4096"), "{}", result.stderr);
@@ -107,6 +112,7 @@ async fn cursors_retries_and_certificates_outlive_three_changes_also_at_an_absen
     get_certificate("node-0", "0:1").await;
     let mut subscriber = cluster.spawn("subscribe --profile node-1/client.toml");
     assert_eq!(subscriber.read_json_line().await["payload"], "first");
+    let publisher = cluster.spawn_publisher("node-2", "--lines --requires firm-0/payments/1");
     cluster.kill_node(3).await;
 
     let changes = [
@@ -117,8 +123,8 @@ async fn cursors_retries_and_certificates_outlive_three_changes_also_at_an_absen
     for (epoch, change) in (1..).zip(changes) {
         cluster.change_limits(epoch, &format!("[limits]\n{change}")).await;
     }
-    let (large, flags) = ("x".repeat(6_000_000), "--requires firm-0/payments/1");
-    cluster.publish("node-2", flags, &large).await.expect_success();
+    let large = "x".repeat(6_000_000);
+    publisher.finish_with_input(&large).await.expect_success();
     assert!(subscriber.read_json_line().await["payload"] == large.as_str());
 
     let _node = cluster.spawn_node(3);

@@ -186,3 +186,91 @@ async fn limit_is_changed() {
         ["max_payload_bytes from 1048576 to 65536", "Not approved by: firm-1", r#""id":"0:2""#];
     run_section(&Workspace::generate().await, "Changing the committee", scenario, &expected).await;
 }
+
+/// `approve FIRM...` approves proposal.toml for each firm, and waits until node 0 has entered the next epoch.
+const GOVERNANCE_FUNCTIONS: &str = r#"
+    epoch=0
+    approve() {
+      rivenhall committee diff --profile $PROFILE proposal.toml
+      for firm; do rivenhall committee approve --dir $firm --output $firm.approval proposal.toml; done
+      rivenhall committee submit --profile $PROFILE "${@/%/.approval}"
+      wait_for_status 0 "^Epoch: +$((epoch += 1))$"
+    }
+"#;
+
+#[tokio::test]
+async fn new_firm_joins_and_publishes_to_a_running_subscriber() {
+    let workspace = Workspace::generate_small_cluster(4);
+    let port = workspace.base_port() + 12;
+    let scenario = format!(
+        r#"{GOVERNANCE_FUNCTIONS}
+        start_nodes 0 1 2 3
+        seq 1 | publish_lines
+        rivenhall subscribe --profile $PROFILE --count 2 > messages &
+        subscriber=$!
+        until test -s messages; do sleep; done
+        FIRM=echo FIRM_DIRECTORY=echo NODE=4 REGION=Lagos
+        PEER_ADDRESS=127.0.0.1:{port} GRPC_ADDRESS=127.0.0.1:$(({port} + 1)) HTTP_ADDRESS=127.0.0.1:$(({port} + 2))
+        run_block_1
+        run_block_2
+        cp committee.toml echo
+        approve firm-0 firm-1 echo
+        ln -s echo/node-4 node-4
+        rivenhall client issue --dir echo operator --admin --subscribe '>' --publish '>'
+        run_block_3
+        NEW_PROFILE=echo/client-operator/client.toml
+        until rivenhall status --profile $NEW_PROFILE | grep '^State: .* a learner'; do sleep; done
+        rivenhall subscribe --profile $NEW_PROFILE --count 1
+        run_block_4
+        approve firm-0 firm-1
+        rivenhall publish --profile $NEW_PROFILE --subject test --timeout 100s --requires firm-0/payments/1 --lines <<< joined
+        wait $subscriber
+        cat messages
+        rivenhall certificate get --profile $PROFILE 4:1 > certificate.json
+        rivenhall committee fetch --profile $PROFILE --output latest.toml
+        rivenhall certificate verify --committee latest.toml certificate.json
+        rivenhall committee assemble --output latest.toml firm-0/member.toml firm-1/member.toml echo/member.toml
+        systemctl restart $UNIT
+        wait_for_status 0 '^Quorum: +yes, slack 1 .5 of 5'"#
+    );
+    let expected = [
+        "add node 4 of echo as a learner",
+        "voters from 4 (f = 1) to 5 (f = 1)",
+        r#""payload":"joined""#,
+        "Epoch: 2",
+    ];
+    run_section(&workspace, "Adding a node", &scenario, &expected).await;
+}
+
+#[tokio::test]
+async fn full_cluster_removes_the_node_that_holds_its_data_and_seals_its_chain() {
+    let workspace = Workspace::generate_small_cluster(5);
+    workspace.write_file("input", ("x".repeat(200_000) + "\n").repeat(150));
+    let scenario = format!(
+        r#"{GOVERNANCE_FUNCTIONS}
+        sed -i 's/20GiB/24MiB/; s/^discard_unread_messages = .*/discard_unread_messages = true/' node-*/node.toml
+        start_nodes 0 1 2 3 4
+        seq 1 | PROFILE=node-3/client.toml publish_lines
+        systemctl stop rivenhall@3
+        publish_lines < input > receipts &
+        publisher=$!
+        wait_for_status 0 '^State: .* (full|share).* node 3'
+        NODE=3
+        run_block_1
+        approve firm-0 firm-1
+        wait $publisher
+        run_block_2
+        approve firm-0 firm-1
+        rivenhall publish --profile node-2/client.toml --subject test --producer payments --first-sequence 2 --lines <<< 2
+        rivenhall status --profile $PROFILE"#
+    );
+    let expected = [
+        "remove node 3 of firm-1",
+        "with node 2 as its heir",
+        r#""id":"2:1""#,
+        "Unreachable: -",
+        "firm-1 sealed",
+    ];
+    run_section(&workspace, "Removing a node", &scenario, &expected).await;
+    assert_eq!(workspace.read_file("receipts").lines().count(), 150);
+}

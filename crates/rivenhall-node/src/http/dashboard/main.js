@@ -96,7 +96,7 @@ function renderState(label, tone) {
 
 function renderHeader({ status, conditions }) {
   const isStalled = status.quorum_slack < 0;
-  const isDegraded = conditions.length > 0 || status.members.some((member) => !member.available);
+  const isDegraded = conditions.length > 0 || status.members.some((member) => member.role === "voter" && !member.available);
   const [label, tone] = !status.ready ? ["Not ready", "critical"]
     : isStalled ? ["Stalled", "critical"]
     : isDegraded ? ["Degraded", "warning"]
@@ -214,17 +214,18 @@ function createMemberDetails(member) {
 
 function renderMembers() {
   const { members } = latest.status;
+  const isMember = ({ role }) => role === "voter" || role === "learner";
   const createRegion = ([region, group]) => {
     const availableCount = group.filter((member) => member.available).length;
     const heading = createHtml("h3", {}, `${region} · ${availableCount} of ${group.length}`);
     const buttons = group.map((member) => createMemberButton(member));
     return createHtml("div", {}, heading, createHtml("div", { class: "members" }, ...buttons));
   };
-  const byHealth = Map.groupBy(members, getHealth);
+  const byHealth = Map.groupBy(members.filter(isMember), getHealth);
   const createLegendEntry = (state) =>
     createHtml("span", { class: state.tone }, `${byHealth.get(state).length} ${state.label}`);
   const selected = members[selectedNode];
-  updateSection("regions", [...Map.groupBy(members, ({ region }) => region)].map(createRegion));
+  updateSection("regions", [...Map.groupBy(members.filter(isMember), ({ region }) => region)].map(createRegion));
   updateSection("legend", HEALTH_STATES.filter((it) => byHealth.has(it)).map(createLegendEntry));
   updateSection("member-details", selected ? createMemberDetails(selected) : []);
 }

@@ -15,12 +15,13 @@ mod policy;
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
+use rivenhall_protocol::{Committee, NodeId};
 use rustix::net::sockopt::{set_socket_recv_buffer_size, set_socket_send_buffer_size};
 use tokio::net::UdpSocket;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::Instant;
 
 use self::pacer::Pacer;
@@ -42,8 +43,11 @@ type QueuedDatagram = (Vec<u8>, OwnedSemaphorePermit);
 pub(crate) struct Endpoint {
     /// `None` while the port is not bound.
     socket: Mutex<Option<Arc<UdpSocket>>>,
-    /// Indexed by node. `None` for the peers that use only TCP.
-    queues: Vec<Option<Arc<PeerQueue>>>,
+    is_enabled: bool,
+    /// Whether any peer is in another region.
+    is_needed: watch::Sender<bool>,
+    /// Indexed by node. Empty for the peers that use only TCP.
+    queues: Vec<OnceLock<Arc<PeerQueue>>>,
     loss_meter: Mutex<LossMeter>,
     min_loss_probability: f64,
     pacer: Mutex<Pacer>,
@@ -58,31 +62,37 @@ struct PeerQueue {
 }
 
 impl Endpoint {
-    /// `regions` is indexed by node.
     pub(crate) fn new(config: &NodeConfig, regions: &[String]) -> Self {
-        let create_queue = |region| {
-            let is_remote = region != &regions[config.node_id.index()];
-            (is_remote && !config.protocol.disable_parity).then(|| {
-                Arc::new(PeerQueue {
-                    datagram_share: Semaphore::new(QUEUE_BYTES).into(),
-                    message_share: Semaphore::new(QUEUE_BYTES).into(),
-                    sender: Mutex::default(),
-                })
-            })
-        };
+        let has_remote_peer =
+            regions.iter().any(|region| *region != regions[config.node_id.index()]);
         Self {
             socket: Mutex::default(),
-            queues: regions.iter().map(create_queue).collect(),
+            is_enabled: !config.protocol.disable_parity,
+            is_needed: watch::Sender::new(has_remote_peer),
+            queues: (0..Committee::MAX_SIZE).map(|_| OnceLock::new()).collect(),
             loss_meter: LossMeter::new(Instant::now()).into(),
             min_loss_probability: f64::from(config.network.min_loss_per_mille) / 1000.0,
             pacer: Pacer::new(Instant::now(), config.network.max_remote_rate.as_u64()).into(),
         }
     }
 
+    /// `peer` must be in another region.
+    fn open_queue(&self, peer: NodeId) -> Option<Arc<PeerQueue>> {
+        self.is_needed.send_replace(true);
+        let create_queue = || {
+            let [datagram_share, message_share] =
+                [(); 2].map(|()| Semaphore::new(QUEUE_BYTES).into());
+            Arc::new(PeerQueue { datagram_share, message_share, sender: Mutex::default() })
+        };
+        self.is_enabled.then(|| self.queues[peer.index()].get_or_init(create_queue).clone())
+    }
+
     /// Receives at the address of `listener`, also after a reload has changed it.
     pub(super) async fn run(self: Arc<Self>, listener: Listener) {
         let mut listeners = listener.watch_socket();
-        while self.queues.iter().any(Option::is_some) {
+        let _ =
+            self.is_needed.subscribe().wait_for(|&is_needed| is_needed && self.is_enabled).await;
+        loop {
             let address =
                 listeners.borrow_and_update().as_ref().and_then(|it| it.local_addr().ok());
             let socket = address.and_then(|address| {
@@ -112,7 +122,7 @@ impl Endpoint {
 
     /// Returns `None` if it drops the datagram.
     fn enqueue_datagram(&self, datagram: &[u8]) -> Option<()> {
-        let queue = self.queues.get(packet::read_sender_index(datagram)?)?.as_ref()?;
+        let queue = self.queues.get(packet::read_sender_index(datagram)?)?.get()?;
         let permit =
             queue.datagram_share.clone().try_acquire_many_owned(datagram.len() as u32).ok()?;
         queue.sender.lock().as_ref()?.try_send((datagram.to_vec(), permit)).ok()

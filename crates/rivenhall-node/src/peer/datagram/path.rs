@@ -80,9 +80,8 @@ impl Path {
         peer: NodeId,
         stream: &PeerStream,
     ) -> Option<Self> {
-        let queue = config.endpoint.queues[peer.index()]
-            .clone()
-            .filter(|_| config.interceptor.is_none())?;
+        let uses_datagrams = config.is_remote(peer) && config.interceptor.is_none();
+        let queue = uses_datagrams.then(|| config.endpoint.open_queue(peer))??;
         let key = PacketKey::export(stream, config.node);
         Some(Self {
             endpoint: config.endpoint.clone(),
@@ -184,7 +183,7 @@ impl Path {
     ) -> Option<SocketAddr> {
         let connected = socket.peer_addr().ok()?.ip().to_canonical();
         let trust = transport.config.trust.get_current();
-        let addresses = lookup_host(&trust.peer_addresses[peer.index()]).await.ok()?;
+        let addresses = lookup_host(&trust.peer_tls.get_entry(*peer).peer_address).await.ok()?;
         addresses.min_by_key(|it| (it.ip() != connected, it.is_ipv4() != connected.is_ipv4()))
     }
 

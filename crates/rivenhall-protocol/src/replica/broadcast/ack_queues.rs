@@ -121,6 +121,23 @@ impl AckQueues {
         acks.find_map(|queued| queued.is_current(excluded, state).then_some(&*queued.ack))
     }
 
+    /// B9, M5: like [`Self::find_current`] for the latest epoch, which neither node need have entered.
+    pub(super) fn find_report(
+        &mut self,
+        signer: NodeId,
+        excluded: &[NodeId],
+        state: &DurableState,
+    ) -> Option<&VerifiedAck> {
+        if !state.has_epoch_ended() && self.find_current(signer, excluded, state).is_some() {
+            return self.find_current(signer, excluded, state);
+        }
+        let mut acks = self.queues[signer.index()].acks.iter().rev().map(|queued| &*queued.ack);
+        acks.find(|ack| {
+            state.committee().is_report(&ack.statement)
+                && state.has_known_incarnations(&ack.statement, excluded)
+        })
+    }
+
     /// `None` once the ack has left its queue.
     #[inline]
     pub(super) fn get_mut(&mut self, id: AckId) -> Option<&mut QueuedAck> {
@@ -149,6 +166,11 @@ impl AckQueues {
         let unstored_chains = unstored.map(|(_, chain)| NodeId(chain)).collect();
         queue.acks.push_back(QueuedAck { ack, index, unstored_chains, is_current: [None; 2] });
         id
+    }
+
+    /// Each signer's acks, the oldest first.
+    pub(super) fn take_acks(&mut self) -> Vec<QueuedAck> {
+        self.queues.drain(..).flat_map(|queue| queue.acks).collect()
     }
 
     /// Must run when the known incarnations or the excluded nodes change.

@@ -10,6 +10,7 @@ use crate::replica::outbox::{Outbox, OwnMessage};
 use crate::state::DurableState;
 use crate::state::record::Record;
 use crate::types::ack::{Ack, VerifiedAck};
+use crate::types::chain_vector::Position;
 use crate::types::progress::Progress;
 
 /// An ack that only reports releases is on no message's critical path, so it is deferred by this
@@ -64,11 +65,15 @@ impl Acker {
                     == (state.entered_committee().epoch(), is_final)
                 && ack.progress.status.vote == state.governance().get_vote()
         });
-        let report =
-            newest.filter(|ack| state.delivered_heights().eq(ack.progress.delivered.values()));
+        let report = newest.filter(|ack| {
+            state
+                .delivered_heights()
+                .zip(ack.progress.delivered.values())
+                .all(|(own, acked)| own == acked)
+        });
         let current = report.filter(|ack| {
             ack.progress.status == state.get_signer_status(ack.progress.status.lag_ms)
-                && ack.progress.released == *state.released_heights()
+                && ack.progress.released == clip_position(state.released_heights(), state)
         });
         self.timeout = match (newest, report, current) {
             (None, _, _) => *self.extended_at.insert(now),
@@ -88,6 +93,11 @@ impl Acker {
     }
 }
 
+/// A final ack omits the chains that a later epoch has added.
+fn clip_position(position: &Position, state: &DurableState) -> Position {
+    position.padded_values().take(state.entered_committee().size()).collect()
+}
+
 fn sign_ack(
     lag_ms: u16,
     key: &SigningKey,
@@ -97,8 +107,8 @@ fn sign_ack(
 ) -> Arc<VerifiedAck> {
     let tips = state.list_tip_entries().collect();
     let (counter, incarnations) = (state.ack_counter() + 1, state.get_incarnation_view());
-    let delivered = state.delivered_heights().collect();
-    let released = state.released_heights().clone();
+    let [delivered, released] =
+        [state.delivered_position(), state.released_heights()].map(|it| clip_position(it, state));
     let progress = Progress { delivered, released, status: state.get_signer_status(lag_ms) };
     let epoch = (state.entered_committee(), state.has_epoch_ended());
     let ack = Ack::sign_in_epoch(epoch, state.node(), counter, incarnations, (tips, progress), key);

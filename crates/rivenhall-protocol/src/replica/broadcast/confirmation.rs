@@ -34,6 +34,10 @@ pub(crate) struct Confirmations {
 }
 
 impl Confirmations {
+    pub(crate) fn add_chains(&mut self, chain_count: usize) {
+        self.queue.add_chains(chain_count);
+    }
+
     pub(crate) fn new(state: &DurableState) -> Self {
         Self {
             queue: ConfirmationQueue::new(LogIndex(0), state),
@@ -129,7 +133,11 @@ pub(in crate::replica) fn confirm_deliveries(
         outbox.confirmations.unsynced.push_back((index, first_index));
         outbox.unsynced_deliveries.handle_confirmation(index, confirmed);
     }
-    if state.committee().has_early_showing() && matches!(own_report, OwnReport::Valid) {
+    // M5
+    if !state.has_epoch_ended()
+        && state.committee().has_early_showing()
+        && matches!(own_report, OwnReport::Valid)
+    {
         let shown = outbox.confirmations.queue.mark_shown(|delivery| {
             let (chain, slot) = (delivery.last_id.sender, (delivery.incarnation, delivery.height));
             tally.has_eligible_reports(chain, slot, recent_announcers, state)

@@ -107,6 +107,12 @@ impl Frontier {
         }
     }
 
+    fn add_chains(&mut self, chain_count: usize) {
+        self.passed_counts.resize(chain_count, 0);
+        self.first_heights.resize(chain_count, Height(u64::MAX));
+        self.prerequisite_counts.resize(chain_count, 0);
+    }
+
     fn set_passed_count(&mut self, chain_index: usize, chain: &ChainQueue, count: usize) {
         (self.passed_counts[chain_index], self.prerequisite_counts[chain_index]) = (count, 0);
         self.first_heights[chain_index] =
@@ -202,6 +208,12 @@ impl ConfirmationQueue {
             shown: Frontier::new(chain_count),
             item_count: 0,
         }
+    }
+
+    pub(crate) fn add_chains(&mut self, chain_count: usize) {
+        self.chains.resize_with(chain_count, ChainQueue::default);
+        self.confirmed.add_chains(chain_count);
+        self.shown.add_chains(chain_count);
     }
 
     /// `delivery` is the next record that `state` applies.

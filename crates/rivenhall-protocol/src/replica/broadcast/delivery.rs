@@ -7,6 +7,7 @@ use super::intake::Intake;
 use super::postponement::Postponement;
 use super::tally::Tally;
 use crate::membership::committee::Committee;
+use crate::replica::epochs::is_stopped_by_seal;
 use crate::replica::outbox::Outbox;
 use crate::replica::peers::Peers;
 use crate::replica::publish::batcher::Batcher;
@@ -36,8 +37,8 @@ impl WorkList {
             Record::Batch(batch) => self.insert(batch.header().sender),
             Record::Certificate(certificate) => self.insert(certificate.chain()),
             Record::Skip(skip) => self.insert(skip.header.sender),
-            // B8: an announcement changes which acks are votes, on every chain.
-            Record::Recovery(_) => *self = Self::new(committee),
+            // B8, M6: an announcement or an epoch changes which acks are votes, on every chain.
+            Record::Recovery(_) | Record::Governance(_) => *self = Self::new(committee),
             // A visit writes these, and continues until the chain cannot move.
             Record::Quorum(_) | Record::Delivery(_) => {}
             Record::Ack(_)
@@ -46,7 +47,6 @@ impl WorkList {
             | Record::Showing(_)
             | Record::Evidence(_)
             | Record::Abandonment { .. }
-            | Record::Governance(_)
             | Record::ProducerExpiry(_)
             | Record::DiskLoss
             | Record::Hold(_) => {}
@@ -90,6 +90,7 @@ impl Pipeline<'_> {
         self.tally.certify_chain(sender, announcers, self.state, self.outbox);
         let claims = self.tally.get_claims(sender);
         while !self.postponement.postpone_delivery(self.now, sender, claims, self.peers, self.state)
+            && !is_stopped_by_seal(sender, self.tally, self.state)
             && let Some(delivery) = self.state.prepare_delivery(sender, &mut self.outbox.counters)
         {
             if let Some(record) = self.state.create_first_confirmation() {

@@ -72,6 +72,12 @@ impl Intake {
         }
     }
 
+    pub(crate) fn handle_committee(&mut self, committee: &Committee) {
+        self.buffers.resize_with(committee.size(), ReorderBuffer::default);
+        self.lineages.resize_with(committee.size(), Lineage::default);
+        self.max_buffer_bytes = Self::new(committee).max_buffer_bytes;
+    }
+
     pub(crate) fn lineages(&self) -> &[Lineage] {
         &self.lineages
     }

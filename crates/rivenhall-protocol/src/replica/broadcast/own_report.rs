@@ -13,7 +13,7 @@ pub(crate) enum OwnReport {
     Valid,
     /// The node is recovering, and this process has announced the incarnation (S3).
     ValidBesideReplies(Incarnation),
-    /// The node is checking its log (S2), has announced nothing yet, or has left its epoch (M5).
+    /// The node is checking its log (S2), has announced nothing yet, or is no voter (M11).
     Invalid,
 }
 

@@ -9,6 +9,7 @@
 use std::time::Duration;
 
 use super::throttle::Throttle;
+use crate::membership::committee::Committee;
 use crate::replica::Settings;
 
 /// At any committee size, a node has at most 6,700 acks a second to verify.
@@ -96,6 +97,20 @@ impl Pacer {
             measured_at: Duration::ZERO,
             peer_interval: None,
         }
+    }
+
+    /// The intervals stay those for the size at the start.
+    pub(crate) fn handle_committee(&mut self, committee: &Committee) {
+        self.ack_counters.resize(committee.size(), 0);
+        self.throttle.add_chains(committee.size());
+    }
+
+    /// The region of each node. Those that the settings lack are as their changes have added them.
+    pub(crate) fn list_regions(&self, committee: &Committee) -> Vec<String> {
+        let known = &self.settings.regions;
+        let added = committee.list_changes().flat_map(|change| &change.learners);
+        let added = added.filter(|node| !known.is_empty() && node.id.index() >= known.len());
+        known.iter().chain(added.map(|node| &node.region)).cloned().collect()
     }
 
     pub(crate) fn batch_interval(&self) -> Duration {

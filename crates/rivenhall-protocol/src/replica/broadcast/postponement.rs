@@ -62,12 +62,12 @@ impl Postponement {
 /// a timely peer has delivered it, that peer's batches depend on it anyway.
 fn is_premature(height: Height, claims: Claims, peers: &Peers, state: &DurableState) -> bool {
     let committee = state.committee();
-    let list_timely = || committee.node_ids().filter(|&node| !peers.is_lagging(node));
+    let list_timely = || committee.voter_ids().filter(|&node| !peers.is_lagging(node));
     let has_acked = |node: &NodeId| claims.acked[node.index()] >= height;
     // A few lagging peers are most likely honest and slow, and postponement would slow them further.
-    committee.size() - list_timely().count() > committee.max_faulty() / 2
+    committee.voter_count() - list_timely().count() > committee.max_faulty() / 2
         && list_timely().filter(has_acked).count() < committee.quorum()
-        && committee.node_ids().filter(has_acked).count() >= committee.quorum()
+        && committee.voter_ids().filter(has_acked).count() >= committee.quorum()
         && list_timely().any(|node| !has_acked(&node))
         && list_timely().all(|node| claims.delivered[node.index()] < height)
 }

@@ -36,6 +36,8 @@ pub(crate) struct Tally {
     tip_incarnations: Vec<Incarnation>,
     logged_acks: AckStream,
     node_count: usize,
+    /// Those of the latest epoch. Only their claims show what an honest node has.
+    voters: Vec<NodeId>,
     max_faulty: usize,
     acked_heights: HeightMatrix,
     delivered_heights: HeightMatrix,
@@ -55,21 +57,43 @@ impl Tally {
             own_report: OwnReport::Valid,
             logged_acks: AckStream::default(),
             node_count,
+            voters: committee.voter_ids().collect(),
             max_faulty: committee.max_faulty(),
             acked_heights: HeightMatrix::new(node_count),
             delivered_heights: HeightMatrix::new(node_count),
         }
     }
 
+    /// Keeps the acks and the claims.
+    pub(crate) fn handle_committee(&mut self, state: &DurableState) {
+        let committee = state.committee();
+        if committee.size() > self.node_count {
+            let mut old = std::mem::replace(self, Self::new(committee));
+            for QueuedAck { ack, index, .. } in old.queues.take_acks() {
+                self.insert_ack(ack, index);
+            }
+            for node in (0..old.node_count as u16).map(NodeId) {
+                self.insert_delivered(
+                    node,
+                    &old.delivered_heights.iter_column(node).map(|it| *it).collect(),
+                );
+            }
+        }
+        (self.voters, self.max_faulty) = (committee.voter_ids().collect(), committee.max_faulty());
+        self.votes.reset_missing_counts(state.entered_committee().quorum());
+    }
+
     /// B8, M6: an announcement, its timeout or a new epoch changes which acks count, on every chain.
     fn update_incarnations(&mut self, excluded: &[NodeId], state: &DurableState) {
         let incarnations = state.announcements().map(|it| it.incarnation.0);
-        let incarnation_sum =
-            incarnations.chain([state.entered_committee().epoch()]).map(u128::from).sum();
+        let incarnation_sum = incarnations
+            .chain([state.entered_committee().epoch(), state.committee().epoch()])
+            .map(u128::from)
+            .sum();
         if (incarnation_sum, excluded) != (self.incarnation_sum, &self.excluded) {
             (self.incarnation_sum, self.excluded) = (incarnation_sum, excluded.to_vec());
             self.queues.clear_checks();
-            self.votes.reset_missing_counts();
+            self.votes.reset_missing_counts(state.entered_committee().quorum());
             (self.reports, self.early_reports) = Default::default();
         }
     }
@@ -94,7 +118,7 @@ impl Tally {
 
     /// B2: whether the newest acks of `f+1` nodes name the stored batch of `header` or a descendant.
     pub(crate) fn has_honest_ack(&self, chain: &Chain, header: &Header) -> bool {
-        let newest = (0..self.node_count as u16).filter_map(|it| self.get_newest_ack(NodeId(it)));
+        let newest = self.voters.iter().filter_map(|&voter| self.get_newest_ack(voter));
         let tips = newest.map(|ack| ack.get_tip(header.sender));
         tips.filter(|&tip| tip.height >= header.height && chain.is_pending(tip)).count()
             > self.max_faulty
@@ -102,18 +126,8 @@ impl Tally {
 
     /// R3: the height of `chain` that `f+1` nodes claim, so that an honest one has delivered it.
     pub(crate) fn compute_known_height(&self, chain: NodeId) -> Height {
-        select_height(self.get_claims(chain).delivered.iter().copied(), self.max_faulty + 1)
-    }
-
-    /// Each node's delivered height of `chain`: the peers' claims, and this node's actual one.
-    pub(crate) fn list_delivered_heights(
-        &self,
-        chain: NodeId,
-        state: &DurableState,
-    ) -> impl Iterator<Item = Height> {
-        let mut heights = self.get_claims(chain).delivered.to_vec();
-        heights[state.node().index()] = state.get_chain(chain).delivered_height();
-        heights.into_iter()
+        let claims = self.get_claims(chain).delivered;
+        select_height(self.voters.iter().map(|voter| claims[voter.index()]), self.max_faulty + 1)
     }
 
     pub(crate) fn count_acks(&self, signer: NodeId) -> usize {
@@ -220,13 +234,13 @@ impl Tally {
             let counter =
                 self.reports.get_counter(!excluded.is_empty(), has_own_report, self.node_count);
             counter.update_reports(|signer| {
-                let ack = self.queues.find_current(signer, excluded, state)?;
+                let ack = self.queues.find_report(signer, excluded, state)?;
                 let is_compatible = !has_own_report || own_report.is_compatible(ack, state.node());
                 (signer != state.node() && is_compatible).then(|| Arc::clone(&ack.progress))
             });
             let own_count =
                 usize::from(may_count_self && has_own_report && !excluded.contains(&state.node()));
-            counter.count_reports(chain, height) + own_count >= state.entered_committee().quorum()
+            counter.count_reports(chain, height) + own_count >= state.committee().quorum()
         };
         list_exclusions(recent_announcers).any(|excluded| {
             has_quorum(excluded, true)
@@ -253,8 +267,9 @@ impl Tally {
             self.early_reports = ReportCounters::default();
         }
         list_exclusions(recent_announcers).any(|excluded| {
-            let min_peer_count =
-                self.max_faulty + 1 + usize::from(excluded.contains(&state.node()));
+            let min_peer_count = state.entered_committee().max_faulty()
+                + 1
+                + usize::from(excluded.contains(&state.node()));
             let counter =
                 self.early_reports.get_counter(!excluded.is_empty(), true, self.node_count);
             counter.update_reports(|signer| {

@@ -16,6 +16,7 @@ pub(crate) struct UnsyncedDeliveries {
     /// What those confirmations cover, with their indexes, until q peers have reported it.
     unreported: VecDeque<(LogIndex, ReportedDelivery)>,
     /// G5: a skip confirms deliveries without what they must follow, so it must be durable first.
+    /// So must a new epoch, whose voters S8 asks.
     skip_index: Option<LogIndex>,
     /// The last delivery that q peers have reported.
     reported_index: LogIndex,
@@ -27,7 +28,7 @@ impl UnsyncedDeliveries {
             Record::Batch(_) | Record::Delivery(_) | Record::Confirmation(_) => {
                 self.records.push_back((index, record.clone()));
             }
-            Record::Skip(_) => self.skip_index = Some(index),
+            Record::Skip(_) | Record::Governance(_) => self.skip_index = Some(index),
             _ => {}
         }
     }

@@ -175,7 +175,8 @@ impl VoteIndex {
     }
 
     /// Makes every chain a candidate.
-    pub(super) fn reset_missing_counts(&mut self) {
+    pub(super) fn reset_missing_counts(&mut self, quorum: usize) {
+        self.quorum = quorum;
         self.chains.iter_mut().for_each(|votes| votes.missing_count = 0);
         self.candidates.extend((0..self.chains.len() as u16).map(NodeId));
     }
@@ -277,7 +278,7 @@ fn select_votes(
     queues: &mut AckQueues,
     state: &DurableState,
 ) -> Vec<(Height, AckId)> {
-    let (node_count, quorum) = (state.committee().size(), state.committee().quorum());
+    let (node_count, quorum) = (state.committee().size(), state.entered_committee().quorum());
     let (mut votes, mut has_voted) = (Vec::with_capacity(node_count), vec![false; node_count]);
     for &tip in tips.iter().rev() {
         let higher_count = votes.len();

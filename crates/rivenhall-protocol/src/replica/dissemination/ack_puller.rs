@@ -65,6 +65,10 @@ impl AckPuller {
         }
     }
 
+    pub(super) fn add_nodes(&mut self, node_count: usize) {
+        *self = Self::new(node_count);
+    }
+
     pub(super) fn handle_announcements(
         &mut self,
         peer: NodeId,

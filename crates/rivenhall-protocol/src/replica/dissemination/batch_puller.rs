@@ -73,6 +73,10 @@ impl BatchPuller {
         }
     }
 
+    pub(super) fn add_nodes(&mut self, node_count: usize) {
+        self.chains.resize_with(node_count, ChainPulls::default);
+    }
+
     pub(super) fn has_pulls(&self) -> bool {
         self.pull_count > 0
     }

@@ -59,6 +59,10 @@ impl CertificateFetcher {
         Self { chains, refilled_at: Duration::ZERO, last_chain_index: node_count - 1 }
     }
 
+    pub(super) fn add_nodes(&mut self, node_count: usize) {
+        self.chains.resize_with(node_count, ChainState::default);
+    }
+
     pub(super) fn is_active(&self) -> bool {
         self.chains.iter().any(|chain| chain.gap.is_some())
     }
@@ -93,8 +97,9 @@ impl CertificateFetcher {
             (state.get_chain(chain_id), view.tally.get_claims(chain_id).delivered);
         let height = chain.certified_height();
         let holders = peers.connected_ids().filter(|peer| claims[peer.index()] > height);
-        let is_claimed =
-            claims.iter().any(|&claim| claim > height) && holders.clone().next().is_some();
+        let is_claimed = claims.iter().any(|&claim| claim > height)
+            && state.committee().get_seal(chain_id).is_none_or(|seal| height < seal.end.height)
+            && holders.clone().next().is_some();
         // A node that is behind needs no certificate while acks or an earlier one keep ahead of its batches.
         let is_ahead = backlog.is_behind && height > chain.stored_height();
         gap.take_if(|gap| !is_claimed || gap.target <= height || is_ahead);

@@ -95,6 +95,10 @@ impl Links {
         }
     }
 
+    pub(super) fn add_nodes(&mut self, node_count: usize) {
+        self.links.resize_with(node_count, Link::default);
+    }
+
     pub(super) fn reset_link(&mut self, peer: NodeId) {
         if let Some(due_at) = std::mem::take(&mut self.links[peer.index()]).due_at {
             self.due_peers.remove(&(due_at, peer));

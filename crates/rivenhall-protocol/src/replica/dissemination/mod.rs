@@ -118,6 +118,20 @@ impl Disseminator {
         }
     }
 
+    /// M11: subscriptions stay, and repair the paths that the new overlay breaks.
+    pub(super) fn handle_topology(&mut self, topology: &Topology) {
+        if *topology != self.overlay.topology {
+            let node_count = topology.node_count();
+            self.overlay = Overlay::new(topology.clone());
+            self.links.add_nodes(node_count);
+            self.ack_puller.add_nodes(node_count);
+            self.batch_puller.add_nodes(node_count);
+            self.certificates.add_nodes(node_count);
+            self.scheduler.add_nodes(node_count);
+            self.activate();
+        }
+    }
+
     /// Notes that claims, connections or stored heights have changed. The rounds then continue until
     /// the rotating link has visited every peer.
     pub(super) fn activate(&mut self) {

@@ -147,6 +147,10 @@ impl Scheduler {
         }
     }
 
+    pub(super) fn add_nodes(&mut self, node_count: usize) {
+        self.sources.resize_with(node_count, Source::default);
+    }
+
     /// How long a request that should make progress within `timeout` waits for another peer's help.
     pub(super) fn extend_timeout(&self, timeout: Duration) -> Duration {
         (timeout + self.timeout_extension).max(RESPONSE_TIME_FACTOR * self.transit_time)

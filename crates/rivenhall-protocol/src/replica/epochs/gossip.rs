@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::voting::{append_record, record_ballot};
+use super::voting::{append_succession, record_ballot};
 use crate::replica::broadcast::tally::Tally;
 use crate::replica::outbox::Outbox;
 use crate::replica::peers::Peers;
-use crate::state::{DurableState, GovernanceRecord};
+use crate::state::DurableState;
 use crate::types::ack::Ack;
 use crate::types::ids::NodeId;
 use crate::types::output::{Outgoing, Output};
@@ -51,7 +51,7 @@ impl Gossip {
             GovernanceMessage::Ballot(_) => {}
             GovernanceMessage::Succession(succession) => {
                 if succession.get_epoch() == own_epoch {
-                    append_record(GovernanceRecord::Succession(succession.clone()), state, outbox);
+                    append_succession(succession, state, outbox);
                 }
                 self.request_state(now, peer, state, outbox);
             }

@@ -5,4 +5,7 @@ mod gossip;
 mod voting;
 
 pub(super) use self::gossip::{Gossip, send_ballots, send_request};
-pub(super) use self::voting::{advance_vote, assemble_succession, create_report, submit_ballots};
+pub(super) use self::voting::{
+    advance_vote, append_succession, assemble_succession, create_report, is_stopped_by_seal,
+    submit_ballots,
+};

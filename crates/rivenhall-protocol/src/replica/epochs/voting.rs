@@ -1,22 +1,33 @@
 //! When this node records approvals, accepts a change and assembles the succession.
 
+use std::collections::BTreeSet;
+
 use crate::membership::ballot::{Ballot, VerifiedBallot};
+use crate::membership::change::{Change, Seal};
+use crate::membership::committee::Committee;
 use crate::membership::error::GovernanceError;
 use crate::membership::report::{GovernanceReport, ProposalProof};
 use crate::membership::succession::{Justification, Succession, Vote};
 use crate::replica::broadcast::tally::Tally;
 use crate::replica::outbox::Outbox;
+use crate::replica::peers::Peers;
 use crate::state::record::Record;
 use crate::state::{DurableState, GovernanceRecord};
 use crate::types::ack::Ack;
+use crate::types::ids::NodeId;
 use crate::types::status_proof::StatusProof;
 
-pub(super) fn append_record(
-    record: GovernanceRecord,
+fn append_record(record: GovernanceRecord, state: &mut DurableState, outbox: &mut Outbox) {
+    outbox.append_record(state, Record::Governance(Box::new(record)));
+}
+
+/// `succession` must be verified, and end the latest epoch.
+pub(in crate::replica) fn append_succession(
+    succession: &Succession,
     state: &mut DurableState,
     outbox: &mut Outbox,
 ) {
-    outbox.append_record(state, Record::Governance(Box::new(record)));
+    append_record(GovernanceRecord::Succession(succession.clone()), state, outbox);
 }
 
 pub(super) fn record_ballot(ballot: &Ballot, state: &mut DurableState, outbox: &mut Outbox) {
@@ -33,31 +44,110 @@ pub(in crate::replica) fn submit_ballots(
     outbox: &mut Outbox,
 ) -> Result<(), GovernanceError> {
     let (mut trial, committee) = (state.governance().clone(), state.committee());
-    for ballot in ballots {
+    // The approval of a firm without voters is kept only beside a voter's.
+    let mut ballots = Vec::from_iter(ballots);
+    ballots.sort_by_key(|ballot| ballot.list_approving_voters(committee).is_empty());
+    for ballot in &ballots {
         ballot.proposal.validate(committee)?;
-        trial.check_submission(ballot)?;
+        trial.check_submission(ballot, committee)?;
         if let Some(ballot) = trial.select_new_approvals(ballot, committee) {
             trial.apply_ballot(ballot, committee);
         }
     }
-    let is_submitted = |pending: &&Ballot| ballots.iter().any(|it| it.proposal == pending.proposal);
-    if let Some(pending) = trial.pending.iter().find(is_submitted).filter(|_| !is_partial) {
-        return Err(pending.describe_missing_approvals(committee));
+    for ballot in &ballots {
+        let kept = trial.list_ballots().find(|it| it.proposal == ballot.proposal);
+        let is_kept = kept.is_some_and(|it| is_partial || it.is_complete(committee));
+        let is_current_attempt =
+            ballot.proposal.change.is_none() && ballot.proposal.attempt == trial.get_attempt();
+        if !is_kept && !is_current_attempt {
+            return Err(kept.unwrap_or(ballot).describe_missing_approvals(committee));
+        }
     }
     ballots.iter().for_each(|ballot| record_ballot(ballot, state, outbox));
     Ok(())
 }
 
-/// M3. Requires that the node may sign (S2), and is current (C1). The next voters are the present
-/// ones, so `q` acceptances show that `q` are current.
-pub(in crate::replica) fn advance_vote(state: &mut DurableState, outbox: &mut Outbox) {
-    let vote = state.governance().get_vote();
+type Observations<'a> = (&'a Tally, &'a Peers, &'a DurableState);
+
+/// M3. Requires that the node may sign (S2), and is current (C1).
+pub(in crate::replica) fn advance_vote(
+    tally: &Tally,
+    peers: &Peers,
+    state: &mut DurableState,
+    outbox: &mut Outbox,
+) {
+    let (governance, vote) = (state.governance(), state.governance().get_vote());
     if !state.has_epoch_ended()
-        && state.governance().get_approved_attempt() == Some(vote.attempt)
+        && state.is_voter()
+        && governance.get_approved_attempt() == Some(vote.attempt)
         && vote.acceptance.is_none_or(|it| it.attempt < vote.attempt)
+        && governance
+            .get_approved_change()
+            .is_some_and(|it| list_awaited_nodes(it, (tally, peers, state)).is_empty())
     {
         append_record(GovernanceRecord::Accept, state, outbox);
     }
+}
+
+/// The nodes that keep this one from accepting the approved `change`.
+fn list_awaited_nodes(change: &Change, view @ (_, _, state): Observations) -> BTreeSet<NodeId> {
+    let committee = state.committee();
+    let next_voters = committee.node_ids().filter(|&node| change.is_next_voter(node, committee));
+    let (available, mut awaited): (BTreeSet<_>, BTreeSet<_>) =
+        next_voters.partition(|&node| is_available(node, view));
+    // M3. With the same voters, the `q` acceptances show as much.
+    let has_same_voters = change.promoted_nodes.is_empty() && change.removed_nodes.is_empty();
+    if has_same_voters
+        || available.len() >= Committee::compute_quorum(available.len() + awaited.len())
+    {
+        awaited.clear();
+    }
+    let approved = state.governance().approved.as_ref();
+    let is_absent =
+        |node: &NodeId| approved.is_some_and(|it| it.proposal.absent_voters.contains(node));
+    for seal in &change.seals {
+        let voters = committee.voter_ids().filter(|node| !is_absent(node));
+        awaited
+            .extend(voters.chain([state.node()]).filter(|&node| !is_within_seal(node, seal, view)));
+    }
+    awaited
+}
+
+fn is_available(node: NodeId, (tally, peers, state): Observations) -> bool {
+    let is_in_epoch = tally
+        .get_newest_ack(node)
+        .is_some_and(|it| it.statement.epoch == state.committee().epoch());
+    node == state.node() || (is_in_epoch && peers[node].is_connected && !peers.is_lagging(node))
+}
+
+/// M9: whether `voter` has stopped at the seal without having passed it. So the seal covers whatever it has
+/// shown or reported, and it will not have to halt.
+fn is_within_seal(voter: NodeId, seal: &Seal, (tally, _, state): Observations) -> bool {
+    if voter == state.node() && state.get_chain(seal.chain).delivered_tip() != seal.end {
+        return false;
+    }
+    tally.get_newest_ack(voter).is_some_and(|ack| {
+        let status = &ack.progress.status;
+        state.is_current(&ack.statement)
+            && status.vote.sealing_attempt == state.governance().get_approved_attempt()
+            && ack.progress.delivered[seal.chain] <= seal.end.height
+            && !status.unsettled_chains.contains(&seal.chain)
+    })
+}
+
+/// M9: whether an approved seal keeps this node from delivering the next batch of `chain`. If an honest voter
+/// has delivered that, no node accepts the seal.
+pub(in crate::replica) fn is_stopped_by_seal(
+    chain: NodeId,
+    tally: &Tally,
+    state: &DurableState,
+) -> bool {
+    state.governance().list_approved_seals().iter().any(|seal| {
+        let height = state.get_chain(chain).delivered_height();
+        seal.chain == chain
+            && height >= seal.end.height
+            && height >= tally.compute_known_height(chain)
+    })
 }
 
 /// Each voter's newest ack, if it is of the latest epoch and its vote satisfies `predicate`. Together
@@ -116,7 +206,10 @@ fn find_justification(tally: &Tally, state: &DurableState) -> Option<Justificati
     })
 }
 
-pub(in crate::replica) fn create_report(tally: &Tally, state: &DurableState) -> GovernanceReport {
+pub(in crate::replica) fn create_report(
+    shard_awaiting_nodes: Vec<NodeId>,
+    view @ (tally, _, state): Observations,
+) -> GovernanceReport {
     let (governance, committee) = (state.governance(), state.committee());
     let acceptance = governance.get_approved_acceptance(committee);
     let acceptors =
@@ -130,5 +223,11 @@ pub(in crate::replica) fn create_report(tally: &Tally, state: &DurableState) -> 
         },
         ballots: governance.approved.iter().chain(&governance.pending).cloned().collect(),
         acceptors: acceptors.map(Ack::signer).collect(),
+        awaited_nodes: governance
+            .get_approved_change()
+            .map(|it| list_awaited_nodes(it, view))
+            .unwrap_or_default(),
+        shard_awaiting_nodes,
+        delivered_tips: state.chains().iter().map(|chain| chain.delivered_tip()).collect(),
     }
 }

@@ -61,6 +61,10 @@ impl InputDelayMeter {
         self.connections[peer.index()].delay
     }
 
+    pub(super) fn add_connections(&mut self, node_count: usize) {
+        self.connections.resize_with(node_count, Connection::default);
+    }
+
     pub(super) fn set_delay(&mut self, peer: NodeId, delay: Duration) {
         self.connections[peer.index()].delay = delay;
     }

@@ -31,6 +31,7 @@ const IDLE_DELAY: Duration = Duration::from_secs(3);
 #[derive(Clone, Debug, Default)]
 pub(super) struct Peer {
     pub(super) is_connected: bool,
+    pub(super) is_voter: bool,
     pub(super) round_trip: Option<Duration>,
     /// By reason.
     pub(super) fault_counts: BTreeMap<&'static str, u64>,
@@ -74,13 +75,23 @@ impl Peers {
         }
     }
 
+    /// `regions` is indexed by node.
+    pub(super) fn handle_committee(&mut self, regions: Vec<String>, committee: &Committee) {
+        self.topology = Topology::new(self.topology.own_node, committee, &regions);
+        self.entries.resize_with(committee.size(), Peer::default);
+        committee.node_ids().for_each(|node| self[node].is_voter = committee.is_voter(node));
+        self.remoteness = Remoteness::new(committee.quorum());
+        self.own_acks = OwnAcks::new(committee.max_faulty());
+        self.input_delay_meter.add_connections(committee.size());
+    }
+
     pub(super) fn connected_ids(&self) -> impl Iterator<Item = NodeId> + Clone {
         (0..).map(NodeId).zip(&self.entries).filter(|(_, peer)| peer.is_connected).map(|(id, _)| id)
     }
 
-    /// The connected peers and this node.
+    /// The voters among the connected peers and this node.
     pub(super) fn count_reachable(&self) -> usize {
-        self.connected_ids().count() + 1
+        self.connected_ids().chain([self.topology.own_node]).filter(|&it| self[it].is_voter).count()
     }
 
     pub(super) fn get_bounded_round_trip(&self, peer: NodeId) -> Duration {

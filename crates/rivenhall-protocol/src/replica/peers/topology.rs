@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crate::membership::committee::Committee;
 use crate::types::ids::NodeId;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Topology {
     pub(crate) own_node: NodeId,
     /// Indexed by node: the index of its region, and its rank.
@@ -18,7 +18,7 @@ impl Topology {
     /// `region_names` is indexed by node. The nodes beyond its end form one region.
     pub(crate) fn new(own_node: NodeId, committee: &Committee, region_names: &[String]) -> Self {
         let (mut indexes, mut regions) = (BTreeMap::new(), Vec::<Vec<NodeId>>::new());
-        let locate_node = |node: NodeId| {
+        let mut locate_node = |node: NodeId| {
             let region_index =
                 *indexes.entry(region_names.get(node.index())).or_insert_with(|| {
                     regions.push(Vec::new());
@@ -27,7 +27,11 @@ impl Topology {
             regions[region_index].push(node);
             (region_index, regions[region_index].len() - 1)
         };
-        Self { own_node, locations: committee.node_ids().map(locate_node).collect(), regions }
+        // M11: a removed node is in no region, so no path leads through it. It has some member's location.
+        let is_located = |node| committee.is_member(node) || node == own_node;
+        let locations =
+            committee.node_ids().map(|it| if is_located(it) { locate_node(it) } else { (0, 0) });
+        Self { own_node, locations: locations.collect(), regions }
     }
 
     pub(crate) fn node_count(&self) -> usize {
@@ -36,7 +40,7 @@ impl Topology {
 
     /// Relays save nothing in a single region, or if every node has a region of its own.
     pub(crate) fn has_relays(&self) -> bool {
-        (2..self.node_count()).contains(&self.regions.len())
+        (2..self.regions.iter().map(Vec::len).sum()).contains(&self.regions.len())
     }
 
     /// Whether `node` is in this node's region.

@@ -102,9 +102,9 @@ impl Transfers {
         let is_owned = |token| state.owns_token(node, token, position);
         let is_expired = |token: Token| token.is_expired(state.producer_expiry_unix_ms());
         self.needs.retain(|&token, need| now < need.expires_at && !is_owned(token));
-        self.requests.retain(|_, requests| {
+        self.requests.retain(|&requester, requests| {
             requests.retain(|&token, (_, expires_at)| now < *expires_at && !is_expired(token));
-            !requests.is_empty()
+            !requests.is_empty() && state.committee().is_voter(requester)
         });
         let mut changes = TokenChanges::default();
         let mut queue = Vec::from_iter(self.requests.iter().flat_map(|(&requester, requests)| {

@@ -29,7 +29,8 @@ impl Announcers {
 
     pub(super) fn advance(&mut self, now: Duration, state: &DurableState) {
         self.recent.clear();
-        for announcement in state.announcements() {
+        let committee = state.entered_committee();
+        for announcement in state.announcements().filter(|it| committee.is_voter(it.node)) {
             let current = (announcement.incarnation, now);
             let known = self.incarnations.entry(announcement.node).or_insert(current);
             if known.0 < current.0 {
@@ -40,6 +41,6 @@ impl Announcers {
             }
         }
         self.recent.sort_by_key(|node| Reverse(self.incarnations[node].1));
-        self.recent.truncate(state.committee().max_faulty());
+        self.recent.truncate(committee.max_faulty());
     }
 }

@@ -125,7 +125,7 @@ struct Ancestor {
 
 impl Report {
     fn new(ack: Arc<VerifiedAck>, state: &DurableState) -> Self {
-        let uncovered_chains = state.committee().node_ids().collect();
+        let uncovered_chains = state.entered_committee().node_ids().collect();
         Self { ack, uncovered_chains, ancestors: BTreeMap::new() }
     }
 
@@ -149,6 +149,7 @@ impl Report {
         let entry = self.ack.get_entry(sender);
         let tips = [entry.tip, self.get_ancestor(sender).tip];
         state.get_chain(sender).evidence.is_some()
+            || state.committee().get_seal(sender).is_some()
             || tips.into_iter().any(|tip| covers_entry(sender, entry, tip, state))
     }
 

@@ -42,7 +42,12 @@ impl Entry {
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) {
-        while state.has_epoch_ended() {
+        // M5: a removed node keeps its final ack, and serves the nodes that cover it.
+        while state
+            .committee()
+            .get_committee(state.entered_committee().epoch() + 1)
+            .is_some_and(|next| next.is_member(state.node()))
+        {
             self.update_reports(tally, state);
             let Some(acks) = select_acks(self.reports.list_covered(state), state) else {
                 return self.send_requests(now, (tally, lineages), exchange, state, outbox);
@@ -50,14 +55,13 @@ impl Entry {
             let record =
                 GovernanceRecord::Entry { uncovered_forks: list_uncovered_forks(&acks, state) };
             outbox.append_record(state, Record::Governance(record.into()));
-        }
-        if self.request_at.take().is_some() {
+            // The next epoch may have more chains to cover.
             self.reports = Reports::default();
         }
+        self.request_at = None;
     }
 
     fn update_reports(&mut self, tally: &Tally, state: &DurableState) {
-        self.reports.remove_earlier_epochs(state.entered_committee().epoch());
         let is_usable = |ack: &VerifiedAck| is_usable(ack, state);
         let acks = state.committee().node_ids().filter_map(|signer| tally.get_newest_ack(signer));
         for newest in acks.filter(|ack| has_left_epoch(ack, state)) {
@@ -103,7 +107,9 @@ fn select_acks<'a>(
     state: &DurableState,
 ) -> Option<Vec<&'a VerifiedAck>> {
     let ended = state.entered_committee();
-    covered.retain(|ack| is_usable(ack, state));
+    covered.retain(|ack| {
+        is_usable(ack, state) && state.get_committee(ack.statement.epoch).is_voter(ack.signer())
+    });
     let has_honest_signer = |acks: &&[&VerifiedAck]| {
         let epoch = acks[0].statement.epoch;
         epoch > ended.epoch() && acks.len() > state.get_committee(epoch).max_faulty()
@@ -113,6 +119,7 @@ fn select_acks<'a>(
     if let Some(acks) = by_epoch.find(has_honest_signer) {
         return Some(acks.to_vec());
     }
+    covered.retain(|ack| ended.is_voter(ack.signer()));
     let by_signer = BTreeMap::from_iter(covered.into_iter().map(|ack| (ack.signer(), ack)));
     (by_signer.len() >= ended.quorum()).then(|| by_signer.into_values().collect())
 }

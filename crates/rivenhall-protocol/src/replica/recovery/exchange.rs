@@ -119,7 +119,8 @@ pub(super) fn send_response(
         evidence: state.evidence().cloned().collect(),
     });
     // S7: only a whole ack shows which chains the peer had stopped reporting eligibly.
-    if let Some(ack) = tally.get_newest_ack(peer).filter(|_| state.committee().has_early_showing())
+    if let Some(ack) =
+        tally.get_newest_ack(peer).filter(|_| state.committee().has_had_early_showing())
     {
         outbox.push_output(Output::Send(peer, Outgoing::Message(PeerMessage::Ack(ack.clone()))));
     }

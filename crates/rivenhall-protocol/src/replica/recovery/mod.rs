@@ -108,13 +108,20 @@ impl Recovery {
 
     pub(super) fn get_own_report(&self, state: &DurableState) -> OwnReport {
         match &self.mode {
-            // M5
-            Mode::Signing if state.has_epoch_ended() => OwnReport::Invalid,
+            // M11
+            _ if !state.is_voter() => OwnReport::Invalid,
             Mode::Signing => OwnReport::Valid,
             Mode::Recovering(adoption) => {
                 adoption.last_announced().map_or(OwnReport::Invalid, OwnReport::ValidBesideReplies)
             }
             Mode::Checking(_) | Mode::Halted => OwnReport::Invalid,
+        }
+    }
+
+    /// M9: a node that has delivered beyond a seal must not build on that.
+    pub(super) fn handle_committee(&mut self, state: &DurableState) {
+        if state.find_passed_seal().is_some() {
+            self.mode = Mode::Halted;
         }
     }
 
@@ -125,14 +132,22 @@ impl Recovery {
     pub(super) fn get_phase(&self, state: &DurableState) -> Phase {
         let quorum = state.committee().quorum();
         match &self.mode {
+            Mode::Halted => Phase::Halted,
+            _ if state.committee().is_removed(state.node()) => Phase::Removed,
             Mode::Checking(responders) => {
-                let node_count = self.check_deadline.map_or(quorum, |_| state.committee().size());
-                Phase::Checking { response_count: responders.len(), required_count: node_count - 1 }
+                let voter_count =
+                    self.check_deadline.map_or(quorum, |_| state.committee().voter_count());
+                let own_count = usize::from(state.is_voter());
+                Phase::Checking {
+                    response_count: count_voters(responders, state) - own_count,
+                    required_count: voter_count - own_count,
+                }
             }
             Mode::Recovering(adoption) => Phase::Recovering {
                 covered_count: adoption.covered_count(),
                 required_count: quorum,
             },
+            Mode::Signing if !state.is_voter() => Phase::Learner,
             Mode::Signing => {
                 // O6
                 let is_opening = !state.is_own_chain_open() && !state.is_chain_ended(state.node());
@@ -144,7 +159,6 @@ impl Recovery {
                     chain_count => Phase::Settling { chain_count },
                 }
             }
-            Mode::Halted => Phase::Halted,
         }
     }
 
@@ -364,6 +378,12 @@ impl Recovery {
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) -> Option<SignedAnnouncement> {
+        // No statement of a removed node is valid in this epoch.
+        if state.entered_committee().is_removed(state.node()) {
+            self.mode = Mode::Checking(BTreeSet::new());
+            (self.check_deadline, self.exchange) = Default::default();
+            return None;
+        }
         // B7: one of the two headers is a statement that the log lacks.
         if matches!(self.mode, Mode::Checking(_))
             && state
@@ -377,11 +397,12 @@ impl Recovery {
         announcers.advance(now, state);
         if let Mode::Checking(responders) = mode {
             let committee = state.committee();
-            if responders.len() + 1 >= committee.quorum() {
+            let voter_count = count_voters(responders, state);
+            if voter_count >= committee.quorum() {
                 check_deadline
                     .get_or_insert(now + ALL_RESPONSES_TIMEOUT * committee.period_factor());
             }
-            let is_wait_useful = responders.len() + 1 < committee.size() && !state.is_recovering();
+            let is_wait_useful = voter_count < committee.voter_count() && !state.is_recovering();
             if check_deadline.is_none_or(|deadline| is_wait_useful && now < deadline) {
                 let silent_peers = peers.connected_ids().filter(|peer| !responders.contains(peer));
                 silent_peers.for_each(|peer| exchange.schedule_request(peer));
@@ -405,7 +426,8 @@ impl Recovery {
             settlement.advance(now, tally, state, outbox);
         }
         exchange.send_requests(now, *nonce, outbox);
-        announcement
+        // M11: a learner opens its chain after its promotion (O6).
+        announcement.filter(|_| state.is_voter())
     }
 
     /// `proof` must be verified.
@@ -426,6 +448,12 @@ impl Recovery {
         let proof = self.peer_releases.get(&peer).map(|it| (&it.statement, &it.progress));
         ack.into_iter().chain(proof).max_by_key(|(statement, _)| statement.version())
     }
+}
+
+/// S2: the voters among `responders` and this node.
+fn count_voters(responders: &BTreeSet<NodeId>, state: &DurableState) -> usize {
+    let nodes = responders.iter().copied().chain([state.node()]);
+    nodes.filter(|&node| state.committee().is_voter(node)).count()
 }
 
 /// S3: a backup may hold an unsynced batch that never left the node, which then signed another at

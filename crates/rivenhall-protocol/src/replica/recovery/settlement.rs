@@ -126,11 +126,14 @@ impl Settlement {
 /// voter incarnations show that no peer has lost its disk between two of the acks. An accused signer is
 /// no honest holder, but the node whose chain it has forked may be.
 fn list_awaited_peers(tally: &Tally, state: &DurableState) -> Vec<(NodeId, Option<NodeId>)> {
-    let incarnations = state.get_incarnation_view();
-    let get_reply = |peer| {
-        (peer, tally.get_newest_ack(peer).filter(|ack| ack.statement.incarnations == incarnations))
+    let has_same_incarnations = |ack: &&Arc<VerifiedAck>| {
+        state
+            .committee()
+            .voter_ids()
+            .all(|it| ack.statement.incarnations.get_incarnation(it) == state.get_incarnation(it))
     };
-    let peers = state.committee().node_ids().filter(|&peer| peer != state.node());
+    let get_reply = |peer| (peer, tally.get_newest_ack(peer).filter(has_same_incarnations));
+    let peers = state.committee().voter_ids().filter(|&peer| peer != state.node());
     let replies =
         Vec::from_iter(peers.filter(|&it| state.get_evidence(it).is_none()).map(get_reply));
     let find_peer = |chain| {

@@ -15,13 +15,16 @@ pub(in crate::replica) struct StartBarrier {
     /// By peer, the lowest heights of its replies, or `None` once this node has delivered them. A later
     /// reply is lower if the peer has lost unsynced deliveries, which nobody may be able to certify again.
     replies: BTreeMap<NodeId, Option<Position>>,
+    /// The reports were of this epoch, because a succession is durable before anything follows it.
+    start_epoch: u64,
     is_passed: bool,
 }
 
 impl StartBarrier {
     /// A node with an empty log has shown nothing.
     pub(super) fn new(state: &DurableState) -> Self {
-        Self { replies: BTreeMap::new(), is_passed: state.last_index() == LogIndex(0) }
+        let start_epoch = state.committee().epoch();
+        Self { replies: BTreeMap::new(), start_epoch, is_passed: state.last_index() == LogIndex(0) }
     }
 
     /// `peer` has `delivered` these heights after this process has started, and while it may sign.
@@ -30,7 +33,7 @@ impl StartBarrier {
             && let Some(heights) =
                 self.replies.entry(peer).or_insert_with(|| Some(delivered.clone()))
         {
-            *heights = heights.values().zip(delivered.values()).map(|(a, b)| a.min(b)).collect();
+            heights.lower_to(delivered);
         }
     }
 
@@ -39,15 +42,28 @@ impl StartBarrier {
             heights.take_if(|it| it.is_within(state.delivered_position()));
         }
         if self.get_phase(state).is_none() {
-            *self = Self { replies: BTreeMap::new(), is_passed: true };
+            (self.replies, self.is_passed) = (BTreeMap::new(), true);
         }
     }
 
     /// `None` once the node may publish.
     pub(super) fn get_phase(&self, state: &DurableState) -> Option<Phase> {
-        let covered_count = self.replies.values().filter(|heights| heights.is_none()).count();
-        let required_count = state.entered_committee().quorum() - 1;
-        (!self.is_passed && covered_count < required_count)
-            .then_some(Phase::CatchingUp { covered_count, required_count })
+        if self.is_passed {
+            return None;
+        }
+        // M11: a removed node cannot reply, and counts as faulty.
+        let is_covered = |&peer: &NodeId| {
+            peer != state.node()
+                && (self.replies.get(&peer) == Some(&None) || state.committee().is_removed(peer))
+        };
+        [state.get_committee(self.start_epoch), state.committee()].into_iter().find_map(
+            |committee| {
+                let covered_count = committee.voter_ids().filter(is_covered).count();
+                let required_count =
+                    committee.quorum() - usize::from(committee.is_voter(state.node()));
+                (covered_count < required_count)
+                    .then_some(Phase::CatchingUp { covered_count, required_count })
+            },
+        )
     }
 }

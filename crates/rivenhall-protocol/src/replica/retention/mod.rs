@@ -249,6 +249,15 @@ impl Retention {
         holders.into_iter().chain(peers).collect()
     }
 
+    /// M13: the holding peers that lack batches of which this node keeps only a shard.
+    pub(super) fn list_shard_awaiting_nodes(&self, state: &DurableState) -> Vec<NodeId> {
+        let lacks_compacted = |peer: &NodeId| {
+            let release = self.report.peer_releases.get(peer.index());
+            !self.report.compacted.is_within(release.map_or(Position::ZERO, |it| &it.heights))
+        };
+        state.list_holding_peers().filter(lacks_compacted).collect()
+    }
+
     pub(super) fn get_status(&self, holders: Vec<Holder>, state: &DurableState) -> RetentionStatus {
         let nodes = state.committee().node_ids();
         RetentionStatus {

@@ -39,7 +39,10 @@ impl ProducerOverdraft {
         state: &DurableState,
     ) {
         let (committee, claims) = (state.committee(), tally.get_claims(sender).acked);
-        let mut height = select_height(claims.iter().copied(), committee.max_faulty() + 1);
+        let mut height = select_height(
+            committee.voter_ids().map(|it| claims[it.index()]),
+            committee.max_faulty() + 1,
+        );
         if self.has_spare_quota {
             height = height.max(claims[sender.index()]);
         }
@@ -64,10 +67,10 @@ impl ProducerOverdraft {
 }
 
 /// The new producers of `batch`, or 0 if it is exempt: a certified batch is
-/// delivered whatever it adds, and a recovery needs whatever a peer has acked (S4).
+/// delivered whatever it adds, and a recovery or an entry needs whatever a peer has acked (S4, M6).
 fn count_limited_producers(batch: &VerifiedBatch, state: &DurableState) -> usize {
     let header = batch.header();
-    if state.is_recovering() || header.height <= state.get_chain(header.sender).certified_height() {
+    if state.is_covering() || header.height <= state.get_chain(header.sender).certified_height() {
         return 0;
     }
     list_created_producers(&batch.summary.runs).count()

@@ -80,7 +80,9 @@ impl ProducerQuota {
     ) {
         let Some(own_bytes) = space.get_capacity_bytes() else { return };
         let get_capacity = |peer| self.peer_capacities.get(&peer).copied().unwrap_or(own_bytes);
-        let mut capacities = Vec::from_iter(peers.connected_ids().map(get_capacity));
+        let mut capacities = Vec::from_iter(
+            peers.connected_ids().filter(|&it| peers[it].is_voter).map(get_capacity),
+        );
         capacities.sort_unstable();
         let largest = capacities.into_iter().rev().take(state.committee().quorum() - 1);
         let limit = compute_producer_limit(largest.fold(own_bytes, u64::min), state.committee());

@@ -110,7 +110,7 @@ fn select_delivered_heights(node_count: usize, tally: &Tally, state: &DurableSta
         true => state.delivered_position(),
         false => tally.get_newest_ack(node).map_or(Position::ZERO, |ack| &ack.progress.delivered),
     };
-    let reports = Vec::from_iter(state.committee().node_ids().map(get_report));
+    let reports = Vec::from_iter(state.committee().voter_ids().map(get_report));
     let compute_height = |chain| select_height(reports.iter().map(|it| it[chain]), node_count);
     state.committee().node_ids().map(compute_height).collect()
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::membership::committee::Committee;
-use crate::replica::broadcast::tally::Tally;
+use crate::replica::broadcast::tally::{Tally, select_height};
 use crate::replica::outbox::Outbox;
 use crate::replica::peers::Peers;
 use crate::state::DurableState;
@@ -84,13 +84,13 @@ pub(crate) struct ChainAllowance {
 }
 
 impl ChainAllowance {
-    /// S4, S5: a recovering node needs whatever a peer has acked, and any node may open a chain.
+    /// S4, S5, M6: a node that recovers or enters an epoch needs whatever a peer has acked, and any node may open a chain.
     pub(crate) fn admits_batch(&self, header: &Header, state: &DurableState) -> bool {
         let chain = state.get_chain(header.sender);
         chain.stored_bytes() < self.max_stored_bytes
             || header.height <= self.quorum_height.max(chain.certified_height())
             || header.is_opening()
-            || state.is_recovering()
+            || state.is_covering()
     }
 }
 
@@ -120,7 +120,9 @@ impl Shares {
             let held_bytes = self.usage.held_bytes[firm] + chain.pending_bytes() as u64;
             let allowance_bytes = limits.compute_allowance_bytes(held_bytes);
             // All of the firm's chains may use their parts before the next measurement.
-            let chain_count = committee.get_firm_of(sender).len() as u64;
+            let firm_nodes = committee.get_firm_of(sender).iter();
+            let chain_count =
+                firm_nodes.filter(|&&it| committee.is_voter(it)).count().max(1) as u64;
             let max_stored_bytes = chain.stored_bytes() + allowance_bytes.div_ceil(chain_count);
             ChainAllowance { max_stored_bytes, quorum_height: Height(0) }
         };
@@ -152,7 +154,10 @@ impl Shares {
 
     /// The connected peers at which this node's firm exceeds its share.
     pub(crate) fn list_objecting_peers(&self, peers: &Peers) -> impl Iterator<Item = NodeId> {
-        self.received_at.keys().copied().filter(|&peer| peers[peer].is_connected)
+        self.received_at
+            .keys()
+            .copied()
+            .filter(|&peer| peers[peer].is_connected && peers[peer].is_voter)
     }
 
     /// Whether no quorum has space for this node's firm. Budgets differ, so its own disk cannot tell.
@@ -173,9 +178,9 @@ pub(crate) fn follow_quorums(tally: &Tally, state: &DurableState, outbox: &mut O
         if let Some(allowance) = outbox.space.allowances.get_mut(sender.index())
             && state.get_chain(sender).stored_bytes() >= allowance.max_stored_bytes
         {
-            let mut heights = tally.get_claims(sender).acked.to_vec();
-            allowance.quorum_height =
-                *heights.select_nth_unstable(committee.size() - committee.quorum()).1;
+            let claims = tally.get_claims(sender).acked;
+            let heights = committee.voter_ids().map(|voter| claims[voter.index()]);
+            allowance.quorum_height = select_height(heights, committee.quorum());
         }
     }
 }
@@ -189,7 +194,7 @@ pub(crate) fn follow_settling_peer(
     state: &DurableState,
     outbox: &mut Outbox,
 ) {
-    if !state.committee().get_firm_of(sender).contains(&peer) {
+    if state.committee().is_voter(peer) && !state.committee().get_firm_of(sender).contains(&peer) {
         let claim = tally.get_claims(sender).acked[peer.index()];
         let height = outbox.space.settling_heights.entry(sender).or_default();
         *height = claim.min(state.get_max_pending_height(sender)).max(*height);

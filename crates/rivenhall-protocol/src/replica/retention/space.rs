@@ -358,7 +358,7 @@ impl DiskSpace {
         // S4: no delivery makes space for superseded batches, so a recovery gets a second quota.
         let is_superseded = state.is_superseded(sender);
         let quota_bytes =
-            if is_superseded && state.is_recovering() { 2 * quota_bytes } else { quota_bytes };
+            if is_superseded && state.is_covering() { 2 * quota_bytes } else { quota_bytes };
         self.is_within_share(sender, state)
             || chains.iter().map(|chain| chain.pending_bytes()).sum::<usize>() < quota_bytes
             || (is_superseded && self.is_within_superseded_quota(sender, state))

@@ -75,6 +75,11 @@ impl Snapshots {
         Self { tick_interval, selection: Selection::new(is_rejoining), ..Self::default() }
     }
 
+    /// A removed node's offer no longer counts.
+    pub(super) fn handle_committee(&mut self) {
+        self.selection.clear_offers();
+    }
+
     pub(super) fn handle_own_ack(&mut self, ack: &Ack) {
         self.selection.raise_signed_release(&ack.progress.released);
     }
@@ -121,6 +126,7 @@ impl Snapshots {
                     send_message(peer, SnapshotMessage::Offer(offer), outbox);
                 }
             }
+            SnapshotMessage::Offer(_) if !state.committee().is_voter(peer) => {}
             SnapshotMessage::Offer(offer) => self.selection.handle_offer(peer, offer, state),
             SnapshotMessage::ReleaseRequest(member) => {
                 let release = report.peer_releases.get(member.index());
@@ -162,7 +168,8 @@ impl Snapshots {
             // This node needs nothing below its floor, even before its consumers have committed.
             let unneeded = report.stable.union(&floor);
             let releases = committee.node_ids().zip(report.peer_releases.iter());
-            let releases = releases.filter(|&(member, _)| member != state.node());
+            let releases = releases
+                .filter(|&(member, _)| member != state.node() && committee.is_voter(member));
             (now, releases.fold(unneeded, |all, (_, it)| all.intersection(&it.heights)))
         });
         Some(SnapshotOffer {
@@ -244,6 +251,10 @@ impl Snapshots {
         let (committee, delivered) = (state.committee(), state.get_position());
         let is_lagging = !self.target.is_within(&delivered);
         self.target = committee.node_ids().map(|chain| tally.compute_known_height(chain)).collect();
+        // M11: nobody has retained anything for a node that joins.
+        self.selection.is_rejoining |= !committee.genesis().contains(state.node())
+            && self.target[state.node()].0 == 0
+            && !self.target.is_zero();
         let is_polling = is_lagging || self.is_release_lost || report.is_missing_shards;
         // After an outage, a disk loss or a skip, only offers can show what an absent node has released.
         if is_polling {

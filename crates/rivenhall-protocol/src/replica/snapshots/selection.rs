@@ -214,7 +214,7 @@ impl Selection {
         let claims = Vec::from_iter(self.offers.values().map(|it| &it.released_by_all));
         let mut heights = find_proven_position(&claims, state.committee());
         if let Some(position) = snapshot_position {
-            let peers = state.committee().node_ids().filter(|&peer| peer != state.node());
+            let peers = state.committee().voter_ids().filter(|&peer| peer != state.node());
             heights.raise_to(&self.member_releases.compute_released_part(position, peers));
         }
         heights

@@ -149,7 +149,8 @@ impl Transfer {
     }
 
     fn find_attested_digest(&self, committee: &Committee) -> Option<Digest> {
-        let mut digests = Vec::from_iter(self.digests.values());
+        let digests = self.digests.iter().filter(|(peer, _)| committee.is_voter(**peer));
+        let mut digests = Vec::from_iter(digests.map(|(_, digest)| digest));
         digests.sort_unstable();
         let mut groups = digests.chunk_by(PartialEq::eq);
         groups.find(|group| group.len() > committee.max_faulty()).map(|group| *group[0])
@@ -187,6 +188,7 @@ impl Transfer {
                 {
                     (snapshot.producers, snapshot.owners) =
                         codec::decode(&std::mem::take(&mut self.producer_bytes))?;
+                    snapshot.add_chains(committee);
                     let after =
                         snapshot.headers.get_horizon(committee).union(&state.get_position());
                     self.chunk.part = SnapshotPart::Outlines { after };

@@ -71,6 +71,8 @@ impl Attempt {
     pub(super) fn is_pending(&self, state: &DurableState) -> bool {
         let Announcement { node: chain, incarnation, .. } = **self.announcement;
         incarnation == state.get_highest_incarnation(chain)
+            && state.is_voter()
+            && state.committee().get_seal(chain).is_none()
             && incarnation > state.get_chain(chain).delivered_tip().incarnation
             && (chain != state.node() || !state.is_chain_ended(chain))
     }
@@ -112,7 +114,8 @@ impl Attempt {
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) {
-        if self.is_opened || !self.is_pending(state) {
+        // M1: the header would be of a later epoch than the reports, and so have other limits.
+        if self.is_opened || !self.is_pending(state) || state.has_epoch_ended() {
             return;
         }
         let (chain, parent) = (self.announcement.node, state.get_chain(self.announcement.node));
@@ -157,6 +160,7 @@ impl Attempt {
     /// `q` reports that satisfy B8, of which one may be the evidence against its signer (O7).
     fn find_quorum(&self, state: &DurableState) -> Option<(Vec<&VerifiedAck>, Option<Evidence>)> {
         let evidence = state.get_chain(self.announcement.node).evidence.as_ref();
+        let evidence = evidence.filter(|it| state.committee().is_voter(it.signer()));
         let count = state.committee().quorum() - usize::from(evidence.is_some());
         let acks = self.reports.values().map(|ack| &**ack).filter(|ack| {
             state.is_current(&ack.statement)
@@ -167,15 +171,15 @@ impl Attempt {
     }
 }
 
-/// The child of the last stored batch of `chain`. On a forked chain, it is a closing batch (O7).
+/// The child of the last stored batch of `chain`. On a forked or removed chain, it is a closing batch (O7).
 fn create_fields(chain: NodeId, state: &DurableState) -> HeaderFields {
     let (parent, dependencies) = (state.get_chain(chain), state.delivered_position().clone());
     let mut fields =
         HeaderFields::new_child(state.committee(), chain, parent.stored_header(), dependencies);
     // O9: a handover expires the producers that the silent node's next batch would have.
-    let expiry_unix_ms = match parent.evidence {
-        Some(_) => HeaderFields::CLOSING_EXPIRY_UNIX_MS,
-        None => state.local_expiry_unix_ms(),
+    let expiry_unix_ms = match state.needs_closing(chain) {
+        true => HeaderFields::CLOSING_EXPIRY_UNIX_MS,
+        false => state.local_expiry_unix_ms(),
     };
     fields.producer_expiry_unix_ms = fields.producer_expiry_unix_ms.max(expiry_unix_ms);
     fields

@@ -96,7 +96,7 @@ impl BranchChanges {
 
 fn list_uncovered_tips(chain: NodeId, tally: &Tally, state: &DurableState) -> Vec<(NodeId, Tip)> {
     let stored = state.get_chain(chain);
-    let peers = state.committee().node_ids().filter(|&peer| peer != state.node());
+    let peers = state.committee().voter_ids().filter(|&peer| peer != state.node());
     (peers.filter_map(|peer| Some((peer, tally.get_newest_ack(peer)?.get_entry(chain)))))
         .filter(|(_, entry)| entry.is_reported() && entry.tip.height > stored.certified_height())
         .filter(|(_, entry)| !stored.covers(entry.tip))

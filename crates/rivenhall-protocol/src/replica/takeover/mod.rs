@@ -17,6 +17,7 @@ use super::broadcast::intake::Intake;
 use super::broadcast::tally::Tally;
 use super::outbox::Outbox;
 use crate::crypto::SigningKey;
+use crate::membership::committee::Role;
 use crate::state::DurableState;
 use crate::types::ids::NodeId;
 use crate::types::incarnation::SignedAnnouncement;
@@ -39,9 +40,24 @@ pub(super) struct Takeovers {
 
 impl Takeovers {
     pub(super) fn new(nonce: u128, state: &DurableState) -> Self {
-        let chains = state.committee().get_firm_of(state.node()).iter();
-        let triggers = chains.map(|&chain| (chain, Trigger::default())).collect();
-        Self { nonce, triggers, ..Self::default() }
+        let mut takeovers = Self { nonce, ..Self::default() };
+        takeovers.handle_committee(state);
+        takeovers
+    }
+
+    /// M9, M11: only a voter opens chains, and neither a learner's nor a sealed one.
+    pub(super) fn handle_committee(&mut self, state: &DurableState) {
+        let committee = state.committee();
+        for &chain in committee.get_firm_of(state.node()) {
+            if state.is_voter()
+                && committee.get_role(chain) != Some(Role::Learner)
+                && committee.get_seal(chain).is_none()
+            {
+                self.triggers.entry(chain).or_default();
+            } else {
+                self.triggers.remove(&chain);
+            }
+        }
     }
 
     /// S5: opens the incarnation that this process has announced for its recovery, unless a writer's
@@ -53,7 +69,8 @@ impl Takeovers {
     /// Returns whether [`Self::handle_tick`] is due in this step.
     pub(super) fn poll_tick(&mut self, now: Duration, state: &DurableState) -> bool {
         let is_due = now >= self.ticked_at + TICK_INTERVAL;
-        self.has_skipped_step = !is_due && (self.triggers.len() > 1 || !state.is_writer());
+        self.has_skipped_step =
+            !is_due && (self.triggers.len() > 1 || (state.is_voter() && !state.is_writer()));
         is_due
     }
 

@@ -154,11 +154,13 @@ fn find_cause(node: NodeId, demand: &Demand, state: &DurableState) -> Option<Cau
         };
         return (!state.is_writer() && !state.is_chain_ended(node)).then_some(cause);
     }
-    if chain.is_closed() && !demand.awaited_owners.contains(&node) {
+    // M9: no handover would be delivered.
+    let is_sealing = state.governance().list_approved_seals().iter().any(|seal| seal.chain == node);
+    if is_sealing || (chain.is_closed() && !demand.awaited_owners.contains(&node)) {
         None
     } else if is_overdue {
         Some(Cause::Overdue(incarnation))
-    } else if chain.evidence.is_some() {
+    } else if state.needs_closing(node) {
         Some(Cause::Fork)
     } else if state.is_cut_missing(node) {
         Some(Cause::MissingCut(chain.delivered_height().0))

@@ -11,9 +11,11 @@ use crate::types::header::Header;
 use crate::types::ids::{Height, NodeId};
 use crate::types::outline::Outline;
 
-/// Whether a legacy message can follow `last_header`, which is `None` for an empty chain.
-fn precedes_cut(last_header: Option<&Header>, committee: &Committee) -> bool {
-    last_header.map_or(committee.has_legacy_history(), |header| header.precedes_cut())
+/// Whether a legacy message can follow `last_header` of `chain`, which is `None` if that is empty.
+fn precedes_cut(chain: NodeId, last_header: Option<&Header>, committee: &Committee) -> bool {
+    let is_legacy_chain = || committee.has_legacy_history() && committee.genesis().contains(chain);
+    last_header.map_or_else(is_legacy_chain, |header| header.precedes_cut())
+        && !committee.is_chain_end(chain, last_header)
 }
 
 /// D3: the height of `chain` above which its fingerprints are needed, because a sibling's legacy batch
@@ -23,16 +25,16 @@ pub(crate) fn compute_copy_horizon<'a>(
     chain: NodeId,
     get_header: impl Fn(NodeId) -> Option<&'a Header>,
 ) -> Height {
-    let headers = committee.list_siblings(chain).map(&get_header);
-    let heights = (headers.filter(|&header| precedes_cut(header, committee)))
-        .map(|header| header.map_or(Height(0), |it| it.dependencies[chain]));
+    let heights =
+        (committee.list_siblings(chain).filter(|&it| precedes_cut(it, get_header(it), committee)))
+            .map(|sibling| get_header(sibling).map_or(Height(0), |it| it.dependencies[chain]));
     heights.fold(get_header(chain).map_or(Height(0), |header| header.height), Height::min)
 }
 
 impl DurableState {
     /// U2: whether the siblings of `chain` wait for the delivery of its cut.
     pub(crate) fn is_cut_missing(&self, chain: NodeId) -> bool {
-        precedes_cut(self.get_chain(chain).delivered_header(), &self.committee)
+        precedes_cut(chain, self.get_chain(chain).delivered_header(), &self.committee)
             && self.committee.get_firm_of(chain).len() > 1
     }
 
@@ -45,7 +47,7 @@ impl DurableState {
     /// U2: whether this node has to sign its cut, although it may have nothing to send.
     pub(crate) fn is_own_cut_due(&self) -> bool {
         self.is_cut_missing(self.node)
-            && precedes_cut(self.own_chain().stored_header(), &self.committee)
+            && precedes_cut(self.node, self.own_chain().stored_header(), &self.committee)
     }
 
     /// U4: applies to each ack in the present format.
@@ -77,7 +79,7 @@ impl DurableState {
     ) -> bool {
         let (chain, header) = (self.get_chain(sender), &self.get_pending(sender, height).header);
         let is_bounded = self.may_precede_upgrade(header) || has_honest_ack(chain, header);
-        let is_covering = self.is_recovering() || self.has_epoch_ended();
+        let is_covering = self.is_covering();
         self.check_legacy_numbers(sender, height)
             && (is_covering || (is_bounded && self.check_single_content(sender, height)))
     }

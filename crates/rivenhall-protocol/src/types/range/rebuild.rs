@@ -75,6 +75,7 @@ impl Rebuild {
     }
 
     pub fn run(self, committee: &Committee) -> RebuildOutcome {
+        let committee = committee.get_coding_committee(self.proof.last_header());
         (self.select_by_root(committee))
             .or_else(|| self.select_by_agreement(committee))
             .unwrap_or_else(|| self.create_outcome(None, Vec::new()))

@@ -35,18 +35,25 @@ pub enum Protection {
 }
 
 impl Shard {
-    /// `batches` are one whole range. Panics if `holder` is not a member.
+    /// `batches` are one whole range.
     pub fn from_batches(
         batches: &[Batch],
         holder: NodeId,
         protection: Protection,
         committee: &Committee,
     ) -> Self {
-        let id = batches[0].header.range_id();
-        Self::new(id, &encode_batches(batches), holder, protection, committee)
+        let last = &batches[batches.len() - 1].header;
+        Self::new(
+            last.range_id(),
+            &encode_batches(batches),
+            holder,
+            protection,
+            committee.get_coding_committee(last),
+        )
     }
 
-    /// The concatenation of `slices` is the range's encoding, and must not be empty.
+    /// The concatenation of `slices` is the range's encoding, and must not be empty. `committee` is that
+    /// of its last header (M13).
     pub fn new(
         id: RangeId,
         slices: &[impl AsRef<[u8]>],
@@ -56,12 +63,12 @@ impl Shard {
     ) -> Self {
         let slices = Vec::from_iter(slices.iter().map(AsRef::as_ref));
         let path = match protection {
-            Protection::Correction => Vec::new(),
-            Protection::MerklePath => {
+            Protection::MerklePath if committee.contains(holder) => {
                 let leaves = hash_codeword(&slices.concat(), committee)
                     .expect("the shard count and size are supported");
                 merkle::Tree::new(leaves).get_path(holder.index())
             }
+            _ => Vec::new(),
         };
         Self { id, holder, path, data: encode_shard(&slices, holder, committee).into() }
     }
@@ -72,7 +79,8 @@ impl Shard {
         committee: &Committee,
     ) -> Result<RangeResponse, PeerFault> {
         committee.check_member(self.holder)?;
-        let max_bytes = get_shard_bytes(committee.max_range_bytes(), committee);
+        let max_bytes =
+            get_shard_bytes(committee.max_range_bytes(), committee.find_smallest_committee());
         check(self.data.len() <= max_bytes, "the shard is too large")?;
         let has_whole_symbols = !self.data.is_empty() && self.data.len().is_multiple_of(2);
         check(has_whole_symbols, "the shard's size is zero or odd")?;
@@ -98,7 +106,13 @@ impl Range {
         protection: Protection,
         committee: &Committee,
     ) -> Shard {
-        let id = self.proof.certificate.headers[0].range_id();
-        Shard::new(id, &[&self.encoding], holder, protection, committee)
+        let last = &self.proof.certificate.headers[0];
+        Shard::new(
+            last.range_id(),
+            &[&self.encoding],
+            holder,
+            protection,
+            committee.get_coding_committee(last),
+        )
     }
 }

@@ -82,9 +82,12 @@ impl Fixture {
     /// The succession that `q` nodes sign for `change`, and the fixture of the next epoch.
     pub(crate) fn decide_change(&self, change: Change) -> (PeerMessage, Self) {
         let successor_digest = change.compute_successor_digest(&self.committee);
-        let vote =
-            Vote { attempt: 0, acceptance: Some(Acceptance { attempt: 0, successor_digest }) };
-        let signers = self.committee.node_ids().take(self.committee.quorum());
+        let vote = Vote {
+            attempt: 0,
+            acceptance: Some(Acceptance { attempt: 0, successor_digest }),
+            ..Vote::default()
+        };
+        let signers = self.committee.voter_ids().take(self.committee.quorum());
         let acks =
             signers.map(|signer| StatusProof::new(&sign_vote(self, signer.0, &[], vote))).collect();
         let succession = Succession { attempt: 0, change, acks };
@@ -120,10 +123,11 @@ impl Cluster {
     /// Every firm approves `change`, and the node at `index` gets the approvals.
     pub(crate) fn submit_change(&mut self, index: usize, change: Change) {
         let committee = self.nodes[index].committee().clone();
-        let firms =
-            committee.governance_keys().keys().map(|name| name["firm-".len()..].parse().unwrap());
-        let ballot =
-            approve_by_firms(&Proposal::new(&committee, 0, Some(change)), &Vec::from_iter(firms));
+        let proposal = Proposal::new(&committee, 0, Some(change.clone()));
+        let names = committee.governance_keys().keys().chain(change.added_firms.keys());
+        let names = names.filter(|name| !proposal.list_approvers(name, &committee).is_empty());
+        let firms = names.map(|name| name["firm-".len()..].parse().unwrap());
+        let ballot = approve_by_firms(&proposal, &Vec::from_iter(firms));
         submit_ballots(&mut self.nodes[index], &[ballot]).unwrap();
     }
 

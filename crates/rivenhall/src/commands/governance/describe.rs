@@ -1,6 +1,6 @@
 //! A proposal as the firms read it.
 
-use rivenhall_protocol::{Committee, Proposal};
+use rivenhall_protocol::{AddedNode, Change, Committee, NodeId, Proposal, Seal};
 
 use crate::output::format_table;
 
@@ -19,7 +19,34 @@ pub(super) fn list_differences(proposal: &Proposal, committee: &Committee) -> Ve
     let limits =
         limits.map(|(key, value)| format!("limits.{key} from {} to {value}", old_limits[key]));
     let keys = change.added_governance_keys.iter();
-    limits.chain(keys.map(|(firm, key)| format!("add governance_key {key} of {firm}"))).collect()
+    let keys = keys.map(|(firm, key)| format!("add governance_key {key} of {firm}"));
+    let absences = proposal.absent_voters.iter().map(|node| format!("do not wait for node {node}"));
+    limits.chain(keys).chain(list_member_changes(change, committee)).chain(absences).collect()
+}
+
+fn list_member_changes(change: &Change, committee: &Committee) -> Vec<String> {
+    let name_node = |node: NodeId| format!("node {node} of {}", committee.firm_name(node));
+    let mut lines = Vec::new();
+    for (name, firm) in &change.added_firms {
+        lines.push(format!("add firm {name} with governance_key {}", firm.governance_key));
+    }
+    for AddedNode { id, firm, public_key, region, peer_address } in &change.learners {
+        lines.push(format!("add node {id} of {firm} as a learner in {region:?} at {peer_address:?}, with public_key {public_key}"));
+    }
+    lines.extend(change.promoted_nodes.iter().map(|&node| format!("promote {}", name_node(node))));
+    lines.extend(change.removed_nodes.iter().map(|&node| format!("remove {}", name_node(node))));
+    for &Seal { chain, end, heir } in &change.seals {
+        let heir = heir.map_or("no heir".to_owned(), |heir| format!("node {heir} as its heir"));
+        lines.push(format!("seal {} at batch {}, with {heir}", name_node(chain), end.height));
+    }
+    let voter_count =
+        committee.node_ids().filter(|&it| change.is_next_voter(it, committee)).count();
+    if voter_count != committee.voter_count() {
+        let [old, new] = [committee.voter_count(), voter_count]
+            .map(|count| format!("{count} (f = {})", (count - 1) / 3));
+        lines.push(format!("voters from {old} to {new}"));
+    }
+    lines
 }
 
 pub(super) fn describe_proposal(proposal: &Proposal, committee: &Committee) -> String {

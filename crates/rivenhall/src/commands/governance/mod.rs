@@ -9,8 +9,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Subcommand;
-use rivenhall_api::{load_toml, save_toml};
-use rivenhall_protocol::{Ballot, HistoryFile, ProposalFile};
+use rivenhall_api::{CommitteeFile, load_toml, save_toml};
+use rivenhall_node::provision::AssembledCommittee;
+use rivenhall_protocol::{Ballot, HistoryFile, ProposalFile, Seal};
 
 use self::describe::describe_proposal;
 use crate::arguments::{FirmArgument, ProfileArgument};
@@ -69,6 +70,14 @@ pub(crate) enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Write the profile's committee file with all changes so far, for nodes and clients that join
+    Fetch {
+        #[command(flatten)]
+        profile: ProfileArgument,
+        /// The committee file to write
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
     /// Print the proofs of all changes since the committee file as JSON, for auditors
     Export {
         #[command(flatten)]
@@ -96,6 +105,13 @@ pub(super) async fn run(command: Command) -> Result<()> {
         Command::Status { profile, json } => {
             status::print_status(&profile.connect_client().await?, json).await
         }
+        Command::Fetch { profile, output } => {
+            let client = profile.connect_client().await?;
+            let (_, committee) = client.get_governance().await?;
+            let file = CommitteeFile::load(client.committee_path())?.with_history(&committee);
+            AssembledCommittee { committee: file.committee()?, file }.save(&output)?;
+            print_line(format_args!("wrote {} with epoch {}", output.display(), committee.epoch()))
+        }
         Command::Export { profile } => {
             let (_, committee) = profile.connect_client().await?.get_governance().await?;
             print_line(serde_json::to_string(&HistoryFile::new(&committee))?)
@@ -113,6 +129,19 @@ async fn print_difference(profile: ProfileArgument, path: &Path) -> Result<()> {
         proposal.validate(&committee)?;
         proposal.check_attempt(report.attempt)?;
         file.verify(&committee)?;
+        propose::check_entries(proposal, &client, &committee)?;
+        if let Some(change) = &proposal.change {
+            change.check_shards(&report.shard_awaiting_nodes, &committee)?;
+            for Seal { chain, end, .. } in &change.seals {
+                let delivered = report.delivered_tips.get(chain.index()).map(|tip| tip.height);
+                ensure!(
+                    report.delivered_tips.get(chain.index()) == Some(end),
+                    "the seal ends the chain of node {chain} at batch {}, but the node has delivered up to batch {}",
+                    end.height,
+                    delivered.unwrap_or_default()
+                );
+            }
+        }
         let next = proposal.change.as_ref().map(|change| committee.preview_change(change));
         let min_bytes = next.map_or(0, |next| next.get_min_valid_budget_bytes());
         ensure!(

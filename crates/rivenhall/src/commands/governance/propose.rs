@@ -1,15 +1,17 @@
 //! `rivenhall committee propose` and `retry`: the files that the firms approve.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use rivenhall_api::{FileError, load_toml, save_toml};
+use rivenhall_api::{CommitteeFile, FileError, FirmEntry, NodeEntry, load_toml, save_toml};
 use rivenhall_client::Client;
 use rivenhall_node::provision::MemberFile;
 use rivenhall_protocol::{
-    Change, Committee, GovernanceReport, Justification, Limits, Proposal, ProposalFile, PublicKey,
+    AddedFirm, AddedNode, Change, Committee, GovernanceReport, Justification, Limits, NodeId,
+    Proposal, ProposalFile, PublicKey,
 };
 use serde::Deserialize;
 
@@ -30,6 +32,21 @@ pub(crate) struct Arguments {
     /// Add the governance key in a firm's member.toml; all nodes of that firm must approve
     #[arg(long = "add-governance-key", value_name = "MEMBER_FILE")]
     key_paths: Vec<PathBuf>,
+    /// Add the new nodes in a firm's member.toml as learners, and the firm itself if it is new
+    #[arg(long = "add-learner", value_name = "MEMBER_FILE")]
+    learner_paths: Vec<PathBuf>,
+    /// Make a learner a voter, which publishes and counts towards quorums
+    #[arg(long = "promote", value_name = "NODE")]
+    promoted_nodes: Vec<u16>,
+    /// Remove a voter or a learner
+    #[arg(long = "remove", value_name = "NODE")]
+    removed_nodes: Vec<u16>,
+    /// End the chain of a removed node at its last delivered batch, and give its producers to a sibling
+    #[arg(long = "seal", value_name = "NODE")]
+    sealed_nodes: Vec<u16>,
+    /// Seal without waiting for this voter; if it has delivered more, it must start on an empty disk
+    #[arg(long = "absent", value_name = "NODE")]
+    absent_voters: Vec<u16>,
     /// The proposal file to write
     #[arg(long, value_name = "PROPOSAL")]
     output: PathBuf,
@@ -50,13 +67,23 @@ pub(super) async fn propose_change(arguments: Arguments) -> Result<()> {
                 .map(|path| load_limits(&path, committee.limits()))
                 .transpose()?,
             added_governance_keys: load_governance_keys(&arguments.key_paths)?,
+            promoted_nodes: to_node_ids(&arguments.promoted_nodes),
+            removed_nodes: to_node_ids(&arguments.removed_nodes),
+            ..Change::default()
         };
+        for path in &arguments.learner_paths {
+            add_learners(&mut change, path, committee)?;
+        }
+        for chain in to_node_ids(&arguments.sealed_nodes) {
+            change.seals.push(report.create_seal(chain, &change, committee)?);
+        }
         let repeated =
             report.proof.justification.as_ref().and_then(Justification::get_repeated_change);
         if let Some(repeated) = repeated.filter(|_| change == Change::default()) {
             change = repeated.clone();
         }
-        Ok(Proposal::new(committee, report.attempt, Some(change)))
+        let absent_voters = to_node_ids(&arguments.absent_voters);
+        Ok(Proposal { absent_voters, ..Proposal::new(committee, report.attempt, Some(change)) })
     })
     .await
 }
@@ -76,9 +103,58 @@ async fn write_proposal(
     let (report, committee) = client.get_governance().await?;
     let file = ProposalFile::new(create_proposal(&report, &committee)?, &report.proof);
     file.verify(&committee)?;
+    check_entries(&file.proposal, client, &committee)?;
     save_toml(output_path, &file)?;
     let description = describe_proposal(&file.proposal, &committee);
     print_line(format_args!("{description}\n\nwrote {}", output_path.display()))
+}
+
+fn to_node_ids(ids: &[u16]) -> BTreeSet<NodeId> {
+    ids.iter().copied().map(NodeId).collect()
+}
+
+fn add_learners(change: &mut Change, path: &Path, committee: &Committee) -> Result<()> {
+    let MemberFile { firm, mut nodes } = MemberFile::load(path)?;
+    nodes.retain(|node| {
+        !committee.contains(node.id) || committee.public_key(node.id) != node.public_key
+    });
+    ensure!(
+        !nodes.is_empty(),
+        "{} has no new node; run `rivenhall keygen node --id {}` first",
+        path.display(),
+        committee.size()
+    );
+    if committee.get_firm_nodes(&firm.name).is_empty() {
+        let governance_key = require_governance_key(&firm, path)?;
+        change
+            .added_firms
+            .insert(firm.name, AddedFirm { ca_certificate: firm.ca_certificate, governance_key });
+    }
+    for node in nodes {
+        let region = node.normalize_region();
+        let NodeEntry { id, firm, peer_address, public_key, .. } = node;
+        change.learners.push(AddedNode { id, firm, public_key, region, peer_address });
+    }
+    change.learners.sort_by_key(|node| node.id);
+    Ok(())
+}
+
+/// Checks the addresses and authorities that `proposal` adds, which only the transport reads.
+pub(super) fn check_entries(
+    proposal: &Proposal,
+    client: &Client,
+    committee: &Arc<Committee>,
+) -> Result<()> {
+    let Some(change) = &proposal.change else { return Ok(()) };
+    let mut file = CommitteeFile::load(client.committee_path())?.with_history(committee);
+    file.add_entries(change);
+    Ok(file.validate_entries(&committee.preview_change(change))?)
+}
+
+fn require_governance_key(firm: &FirmEntry, path: &Path) -> Result<PublicKey> {
+    firm.governance_key.with_context(|| {
+        format!("{} has no governance_key; run `rivenhall keygen governance` first", path.display())
+    })
 }
 
 /// A key that the file omits keeps its value in `current`, not its default.
@@ -93,12 +169,7 @@ fn load_governance_keys(paths: &[PathBuf]) -> Result<BTreeMap<String, PublicKey>
     let mut keys = BTreeMap::new();
     for path in paths {
         let firm = MemberFile::load(path)?.firm;
-        let key = firm.governance_key.with_context(|| {
-            format!(
-                "{} has no governance_key; run `rivenhall keygen governance` first",
-                path.display()
-            )
-        })?;
+        let key = require_governance_key(&firm, path)?;
         let previous = keys.insert(firm.name.clone(), key);
         ensure!(previous.is_none(), "--add-governance-key has two files of firm {:?}", firm.name);
     }

@@ -22,6 +22,9 @@ struct Status<'a> {
     firms_without_governance_key: Vec<&'a str>,
     proposals: Vec<ProposalStatus<'a>>,
     acceptors: &'a [NodeId],
+    awaited_nodes: &'a BTreeSet<NodeId>,
+    /// Indexed by node.
+    roles: Vec<&'static str>,
 }
 
 #[derive(Serialize)]
@@ -39,9 +42,8 @@ struct ProposalStatus<'a> {
 }
 
 impl<'a> ProposalStatus<'a> {
-    fn new(ballot: &Ballot, committee: &'a Committee) -> Self {
+    fn new(ballot: &'a Ballot, committee: &'a Committee) -> Self {
         let voters = ballot.list_approving_voters(committee);
-        let find_missing_firm = |node| (!voters.contains(&node)).then(|| committee.firm_name(node));
         Self {
             digest: ballot.proposal.compute_digest(),
             attempt: ballot.proposal.attempt,
@@ -50,10 +52,7 @@ impl<'a> ProposalStatus<'a> {
             approving_voter_count: voters.len(),
             needed_voter_count: ballot.get_threshold(committee),
             missing_firms: ballot.list_missing_firms(committee),
-            required_firms: ballot
-                .list_required_voters(committee)
-                .filter_map(find_missing_firm)
-                .collect(),
+            required_firms: ballot.list_missing_required_firms(committee),
         }
     }
 
@@ -86,16 +85,29 @@ pub(super) async fn print_status(client: &Client, is_json: bool) -> Result<()> {
         firms_without_governance_key: committee.firm_names().filter(has_no_key).collect(),
         proposals: report.ballots.iter().map(|it| ProposalStatus::new(it, committee)).collect(),
         acceptors: &report.acceptors,
+        awaited_nodes: &report.awaited_nodes,
+        roles: committee.node_ids().map(|node| committee.describe_role(node)).collect(),
     };
     if is_json {
         return print_line(serde_json::to_string(&status)?);
     }
+    let format_role =
+        |role| format_list(committee.node_ids().filter(|&it| committee.describe_role(it) == role));
     let summary = format_table([
         format!("Epoch:\t{}", format_epoch(status.epoch, status.decided_epoch)),
         format!("Attempt:\t{}", status.attempt),
         format!("Digest:\t{}", status.committee_digest),
+        format!(
+            "Voters:\t{}, of which {} form a quorum",
+            committee.voter_count(),
+            committee.quorum()
+        ),
+        format!("Learners:\t{}", format_role("learner")),
+        format!("Removed, not sealed:\t{}", format_role("removed")),
+        format!("Next node ID:\t{}", committee.size()),
         format!("No governance key:\t{}", format_list(status.firms_without_governance_key.iter())),
         format!("Accepted by nodes:\t{}", format_list(status.acceptors.iter())),
+        format!("Waiting for nodes:\t{}", format_list(status.awaited_nodes.iter())),
     ]);
     let sections =
         std::iter::once(summary).chain(status.proposals.iter().map(ProposalStatus::format_rows));

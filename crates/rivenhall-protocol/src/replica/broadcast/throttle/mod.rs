@@ -84,13 +84,10 @@ pub(crate) struct Throttle {
 impl Throttle {
     pub(crate) fn new(settings: &Settings, node_count: usize) -> Self {
         let has_regions = settings.regions.iter().any(|region| *region != settings.regions[0]);
-        // The first tick replaces `passed_cost`, and measures no rate from it.
-        let flow =
-            Flow { passed_cost: u64::MAX, rate: 0.0, max_rate: f64::INFINITY, max_cost: u64::MAX };
         Self {
             guaranteed_rate: settings.guaranteed_bytes_per_second as f64,
             target_mean_lag: if has_regions { TARGET_MEAN_LAG } else { LOCAL_TARGET_MEAN_LAG },
-            flows: vec![flow; node_count],
+            flows: vec![Flow::NEW; node_count],
             flood_limits: Vec::new(),
             total_limit: None,
             has_limit: false,
@@ -100,6 +97,10 @@ impl Throttle {
             cause: None,
             ticked_at: Duration::ZERO,
         }
+    }
+
+    pub(crate) fn add_chains(&mut self, chain_count: usize) {
+        self.flows.resize(chain_count, Flow::NEW);
     }
 
     /// `ack` must be its signer's newest.
@@ -261,6 +262,10 @@ impl Throttle {
 }
 
 impl Flow {
+    /// The first tick replaces `passed_cost`, and measures no rate from it.
+    const NEW: Self =
+        Self { passed_cost: u64::MAX, rate: 0.0, max_rate: f64::INFINITY, max_cost: u64::MAX };
+
     /// Batches that a quorum delivers without this node use tokens too. Otherwise a liar could take
     /// turns among the ackers, and get `n/q` times its rate. The debt is bounded for a catch-up.
     fn add_tokens(&mut self, elapsed: Duration, max_batch_cost: u64) {

@@ -94,7 +94,12 @@ impl Download {
         let Stage::Collecting = self.stage else { return };
         let claims = &view.tally.get_claims(self.id.chain).delivered;
         let holders = view.peers.connected_ids().filter(|peer| claims[peer.index()] >= min_height);
-        let committee = view.state.committee();
+        let proven_header = self.proof.as_ref().map(|(_, proof)| proof.last_header());
+        let committee = proven_header.map_or(&**view.state.committee(), |it| {
+            view.state.committee().get_coding_committee(it)
+        });
+        // M13: only the voters of the range's epoch hold shards that count.
+        self.shards.retain(|shard| self.proof.is_none() || committee.is_voter(shard.holder));
         let mut missing_count = 0;
         if let Some((proof_sender, proof)) = self.proof.clone() {
             missing_count = self.count_missing_shards(holders.clone(), committee.shard_threshold());

@@ -84,7 +84,10 @@ impl RangeFetcher {
         let stored = state.get_chain(chain);
         let range = (self.streams.get(&chain)?.downloads.iter().map_while(Download::get_range))
             .find(|range| range.last_header().height > stored.complete_height())?;
-        let last_height = range.last_header().height;
+        let range_end = range.last_header().height;
+        // M9: the certificate that closes the range may have stayed hidden until the seal.
+        let last_height =
+            state.committee().get_seal(chain).map_or(range_end, |it| range_end.min(it.end.height));
         if outbox.is_backlogged() || last_height > state.get_max_pending_height(chain) {
             return None;
         }
@@ -92,7 +95,7 @@ impl RangeFetcher {
             outbox.counters.increment(Counter::RangeUsed);
             return Some(PeerMessage::Certificate(Arc::new(range.build_certificate())));
         }
-        let later_count = last_height.count_above(stored.stored_height()).checked_sub(1)?;
+        let later_count = range_end.count_above(stored.stored_height()).checked_sub(1)?;
         let batch = range.batches().iter().nth_back(later_count)?;
         let is_due = stored.pending_count() < MAX_UNDELIVERED_COUNT || self.is_window_exceeded;
         (is_due && outbox.space.can_store_ahead(chain, state))

@@ -1,0 +1,386 @@
+//! M7, M9, M11, M13, O10: nodes join and leave, and a removed node's chain is sealed.
+
+use std::time::Duration;
+
+use crate::harness::*;
+
+fn add_learner(id: u16, firm: u16, committee: &Committee) -> Change {
+    let (name, public_key) = (format!("firm-{firm}"), create_key(id).public_key());
+    let added = AddedFirm {
+        ca_certificate: String::new(),
+        governance_key: create_governance_key(firm).public_key(),
+    };
+    let (region, peer_address) = Default::default();
+    Change {
+        added_firms: committee
+            .get_firm_nodes(&name)
+            .is_empty()
+            .then(|| (name.clone(), added))
+            .into_iter()
+            .collect(),
+        learners: vec![AddedNode { id: NodeId(id), firm: name, public_key, region, peer_address }],
+        ..Change::default()
+    }
+}
+
+fn change_roles(promoted: &[u16], removed: &[u16]) -> Change {
+    let [promoted_nodes, removed_nodes] =
+        [promoted, removed].map(|ids| ids.iter().copied().map(NodeId).collect());
+    Change { promoted_nodes, removed_nodes, ..Change::default() }
+}
+
+/// Ends `chain` at what `node` has delivered.
+fn seal_chain(node: &Node, chain: u16, heir: Option<u16>) -> Change {
+    let end = node.replica.status_view().get_governance_report().delivered_tips[usize::from(chain)];
+    let seals = vec![Seal { chain: NodeId(chain), end, heir: heir.map(NodeId) }];
+    Change { seals, ..Change::default() }
+}
+
+/// Runs without the nodes at the indexes `absent`.
+fn run_among(cluster: &mut Cluster, absent: &[usize]) {
+    cluster.run_with_links(2 * SETTLING_TIME, |source, destination| {
+        !absent.contains(&source) && !absent.contains(&destination)
+    });
+}
+
+fn apply_change(cluster: &mut Cluster, change: Change, absent: &[usize]) {
+    let epoch = cluster.nodes[0].get_epoch();
+    cluster.submit_change(0, change);
+    run_among(cluster, absent);
+    assert_eq!(cluster.nodes[0].get_epoch(), epoch + 1);
+}
+
+/// Adds the next node to `firm`, and starts it on an empty disk.
+fn join_cluster(cluster: &mut Cluster, firm: u16, absent: &[usize]) {
+    let id = cluster.nodes.len() as u16;
+    apply_change(cluster, add_learner(id, firm, cluster.nodes[0].committee()), absent);
+    let mut node = Node::new(&Fixture { committee: cluster.nodes[0].committee().clone() }, id);
+    (node.has_scripted_checks, node.now) = (false, cluster.nodes[0].now);
+    node.restore_disk(0, true);
+    for peer in cluster.nodes.iter_mut().filter(|it| it.committee().contains(NodeId(id))) {
+        peer.replica.handle_connected(NodeId(id));
+    }
+    cluster.nodes.push(node);
+    run_among(cluster, absent);
+    assert_eq!(cluster.nodes[usize::from(id)].replica.phase(), Phase::Learner);
+}
+
+fn publish_number(cluster: &mut Cluster, index: usize, number: u64, absent: &[usize]) {
+    cluster.nodes[index].submit_numbers(number, number..=number, "payload");
+    run_among(cluster, absent);
+}
+
+#[test]
+fn m11_learner_delivers_and_publishes_only_after_its_promotion() {
+    let mut cluster = start_current_cluster(&create_governed_fixture(4, 1));
+    publish_number(&mut cluster, 0, 1, &[]);
+    join_cluster(&mut cluster, 4, &[]);
+    publish_number(&mut cluster, 0, 2, &[]);
+    publish_number(&mut cluster, 4, 1, &[]);
+    assert_eq!((cluster.list_sequences(0), cluster.list_sequences(4)), (vec![2; 5], vec![0; 5]));
+    cluster.nodes[4].replica.close_session(SessionId(1));
+
+    apply_change(&mut cluster, change_roles(&[4], &[]), &[]);
+    publish_number(&mut cluster, 4, 1, &[]);
+    assert_eq!(cluster.list_sequences(4), [1; 5]);
+    // 4 of 5 voters form a quorum.
+    publish_number(&mut cluster, 0, 3, &[1]);
+    assert_eq!(cluster.list_sequences(0), [3, 2, 3, 3, 3]);
+    for restart in Restart::ALL {
+        cluster.nodes[0].write_checkpoint();
+        assert_eq!(
+            cluster.nodes[0].rebuild_state(restart).encode(),
+            cluster.nodes[0].replica.durable_state().encode()
+        );
+    }
+}
+
+#[test]
+fn m11_acks_of_learners_complete_no_quorum() {
+    let mut cluster = start_current_cluster(&create_governed_fixture(4, 1));
+    join_cluster(&mut cluster, 4, &[]);
+    join_cluster(&mut cluster, 4, &[]);
+    publish_number(&mut cluster, 0, 1, &[2, 3]);
+    (0..2).for_each(|_| run_among(&mut cluster, &[2, 3]));
+    assert_eq!(cluster.list_sequences(0), [0; 6]);
+    assert!(cluster.nodes[0].replica.status_view().get_freshness().staleness.is_some());
+}
+
+#[test]
+fn m11_statements_of_a_node_that_does_not_vote_are_invalid() {
+    let genesis = create_governed_fixture(5, 1);
+    let (_, fixture) = genesis.decide_change(Change {
+        removed_nodes: [NodeId(4)].into(),
+        ..add_learner(5, 5, &genesis.committee)
+    });
+    let decode = |frame| {
+        PeerMessage::decode_bundle([UnverifiedMessage::Frame(frame)], &fixture.committee).map(drop)
+    };
+    let sign_batch = |sender| fixture.create_chain(sender, 1, "").remove(0);
+    let batches = [sign_batch(0)];
+    assert_eq!(decode(fixture.sign_certificate(&batches, [0, 1, 2]).to_frame()), Ok(()));
+    for node in [4, 5] {
+        assert!(decode(sign_batch(node).to_frame()).is_err(), "batch of node {node}");
+        assert!(
+            decode(fixture.sign_certificate(&batches, [0, 1, node]).to_frame()).is_err(),
+            "vote of node {node}"
+        );
+    }
+}
+
+#[test]
+fn m3_change_of_voters_waits_for_a_quorum_of_the_next_voters() {
+    let mut cluster = start_current_cluster(&create_governed_fixture(4, 1));
+    join_cluster(&mut cluster, 4, &[]);
+    for index in 0..3 {
+        [3, 4]
+            .into_iter()
+            .for_each(|peer| cluster.nodes[index].replica.handle_disconnected(NodeId(peer)));
+    }
+    cluster.submit_change(0, change_roles(&[4], &[]));
+    run_among(&mut cluster, &[3, 4]);
+    let report = cluster.nodes[0].replica.status_view().get_governance_report();
+    assert_eq!((report.epoch, report.awaited_nodes), (1, [3, 4].map(NodeId).into()));
+
+    (0..3).for_each(|index| cluster.nodes[index].replica.handle_connected(NodeId(4)));
+    run_among(&mut cluster, &[3]);
+    assert_eq!(cluster.list_epochs(), [2, 2, 2, 1, 2]);
+}
+
+#[test]
+fn m6_node_that_was_absent_follows_the_replacement_of_its_peers() {
+    let mut cluster = start_current_cluster(&create_governed_fixture(4, 1));
+    for (old, new) in [(1, 4), (2, 5)] {
+        publish_number(&mut cluster, old.into(), 1, &[3]);
+        join_cluster(&mut cluster, new, &[3]);
+        apply_change(&mut cluster, change_roles(&[new], &[old]), &[3]);
+        assert_eq!(cluster.nodes[usize::from(old)].replica.phase(), Phase::Removed);
+        publish_number(&mut cluster, new.into(), 1, &[3]);
+    }
+    run_among(&mut cluster, &[1, 2, 4, 5]);
+    [4, 5].into_iter().for_each(|peer| cluster.nodes[3].replica.handle_connected(NodeId(peer)));
+    run_among(&mut cluster, &[1, 2]);
+    publish_number(&mut cluster, 3, 1, &[0, 1, 2]);
+    let sequences =
+        Vec::from_iter((1..6).map(|chain| cluster.nodes[3].get_member(chain).delivered_sequence.0));
+    assert_eq!((cluster.nodes[3].get_epoch(), sequences), (4, vec![1; 5]));
+}
+
+#[test]
+fn g4_removed_node_and_learner_hold_no_retention() {
+    let mut cluster = start_current_cluster(&create_governed_fixture(5, 1));
+    apply_change(
+        &mut cluster,
+        Change {
+            removed_nodes: [NodeId(4)].into(),
+            ..add_learner(5, 5, &create_governed_fixture(5, 1).committee)
+        },
+        &[4],
+    );
+    publish_number(&mut cluster, 0, 1, &[4]);
+    let node = &mut cluster.nodes[0];
+    node.replica.handle_maintenance(node.now, MaintenanceReport::default());
+    node.run_for(Duration::from_secs(2));
+    assert_eq!(node.maintenance_request.as_ref().unwrap().stable[NodeId(0)], Height(1));
+}
+
+/// Node 3 has published numbers 1 and 2 of its firm's producer, and node 4 has replaced it.
+fn replace_only_node_of_a_firm() -> Cluster {
+    let mut cluster = start_current_cluster(&create_governed_fixture(4, 1));
+    (1..=2).for_each(|number| publish_number(&mut cluster, 3, number, &[]));
+    join_cluster(&mut cluster, 3, &[3]);
+    apply_change(&mut cluster, change_roles(&[4], &[3]), &[3]);
+    cluster
+}
+
+#[test]
+fn o5_successor_continues_the_producers_of_a_removed_node() {
+    let mut cluster = replace_only_node_of_a_firm();
+    cluster.nodes[4].submit_numbers(1, 1..=3, "payload");
+    run_among(&mut cluster, &[3]);
+    cluster.nodes[4].replica.resume_session(SessionId(1));
+    run_among(&mut cluster, &[3]);
+    assert_eq!([3, 4].map(|chain| cluster.nodes[0].get_member(chain).delivered_sequence.0), [2, 1]);
+}
+
+#[test]
+fn o10_heir_continues_the_producers_of_a_sealed_chain_and_passes_them_on() {
+    let mut cluster = start_current_cluster(&create_governed_fixture(5, 1));
+    publish_number(&mut cluster, 4, 1, &[]);
+    join_cluster(&mut cluster, 4, &[4]);
+    apply_change(&mut cluster, change_roles(&[], &[4]), &[4]);
+    let change =
+        Change { promoted_nodes: [NodeId(5)].into(), ..seal_chain(&cluster.nodes[0], 4, Some(5)) };
+    apply_change(&mut cluster, change, &[4]);
+    cluster.nodes[5].submit_numbers(1, 1..=1, "payload");
+    cluster.nodes[5].submit_messages(2, &[create_message("other", 1, "")], Cursor::default());
+    run_among(&mut cluster, &[4]);
+    assert_eq!([4, 5].map(|chain| cluster.nodes[0].get_member(chain).delivered_sequence.0), [1, 1]);
+
+    // A handover of the heir's chain includes what the heir has never used.
+    join_cluster(&mut cluster, 4, &[4]);
+    apply_change(&mut cluster, change_roles(&[6], &[]), &[4]);
+    publish_number(&mut cluster, 6, 2, &[4, 5]);
+    assert_eq!(cluster.nodes[0].get_member(6).delivered_sequence.0, 1);
+}
+
+#[test]
+fn m7_removed_key_gets_no_batch_certified_in_its_last_epoch() {
+    let genesis = create_governed_fixture(5, 1);
+    let mut cluster = start_current_cluster(&genesis);
+    apply_change(&mut cluster, change_roles(&[], &[4]), &[4]);
+    let batch = genesis.create_chain(4, 1, "").remove(0);
+    (0..4).for_each(|index| cluster.nodes[index].handle_frame(4, &batch));
+    run_among(&mut cluster, &[4]);
+    assert_eq!(cluster.list_sequences(4), [0; 5]);
+}
+
+/// Node 4 is removed. Its batch has a certificate of epoch 0, which no other node has seen.
+fn hide_certificate() -> (Cluster, [Batch; 1], Certificate) {
+    let genesis = create_governed_fixture(5, 1);
+    let mut cluster = start_current_cluster(&genesis);
+    let batches = [genesis.create_chain(4, 1, "").remove(0)];
+    apply_change(&mut cluster, change_roles(&[], &[4]), &[4]);
+    let certificate = genesis.sign_certificate(&batches, [1, 2, 3, 4]);
+    (cluster, batches, certificate)
+}
+
+#[test]
+fn m9_certificate_that_appears_after_the_seal_delivers_nothing() {
+    let (mut cluster, [batch], certificate) = hide_certificate();
+    let change = seal_chain(&cluster.nodes[0], 4, None);
+    apply_change(&mut cluster, change, &[4]);
+    cluster.nodes[1].handle_frame(2, &certificate);
+    cluster.nodes[1].handle_frame(2, &batch);
+    run_among(&mut cluster, &[4]);
+    assert_eq!(
+        (cluster.list_sequences(4), cluster.nodes[1].replica.phase()),
+        (vec![0; 5], Phase::Active)
+    );
+}
+
+#[test]
+fn m9_seal_is_not_decided_once_a_voter_has_delivered_beyond_it() {
+    let (mut cluster, [batch], certificate) = hide_certificate();
+    let change = seal_chain(&cluster.nodes[0], 4, None);
+    cluster.nodes[1].handle_frame(2, &certificate);
+    cluster.nodes[1].handle_frame(2, &batch);
+    cluster.submit_change(0, change);
+    run_among(&mut cluster, &[4]);
+    let report = cluster.nodes[0].replica.status_view().get_governance_report();
+    assert!(report.epoch == 1 && report.awaited_nodes.contains(&NodeId(1)), "{report:?}");
+}
+
+#[test]
+fn m9_approved_seal_stops_deliveries_while_it_waits_for_a_voter() {
+    let (mut cluster, [batch], certificate) = hide_certificate();
+    cluster.submit_change(0, seal_chain(&cluster.nodes[0], 4, None));
+    run_among(&mut cluster, &[3, 4]);
+    cluster.nodes[1].handle_frame(2, &certificate);
+    cluster.nodes[1].handle_frame(2, &batch);
+    run_among(&mut cluster, &[3, 4]);
+    assert_eq!((cluster.list_sequences(4), cluster.nodes[0].get_epoch()), (vec![0; 5], 1));
+    run_among(&mut cluster, &[4]);
+    assert_eq!(cluster.list_epochs()[..4], [2; 4]);
+}
+
+#[test]
+fn m9_absent_voter_that_has_delivered_beyond_the_seal_halts() {
+    let (mut cluster, [batch], certificate) = hide_certificate();
+    cluster.nodes[3].handle_frame(2, &certificate);
+    cluster.nodes[3].handle_frame(2, &batch);
+    let proposal = Proposal::new(
+        cluster.nodes[0].committee(),
+        0,
+        Some(seal_chain(&cluster.nodes[0], 4, None)),
+    );
+    let name_absent = |ids: &[u16]| {
+        [approve_by_firms(
+            &Proposal {
+                absent_voters: ids.iter().copied().map(NodeId).collect(),
+                ..proposal.clone()
+            },
+            &[0, 1, 2],
+        )]
+    };
+    assert_eq!(
+        submit_ballots(&mut cluster.nodes[0], &name_absent(&[2, 3])),
+        Err(MembershipError::AbsentVoters(1).into())
+    );
+    submit_ballots(&mut cluster.nodes[0], &name_absent(&[3])).unwrap();
+    run_among(&mut cluster, &[3, 4]);
+    run_among(&mut cluster, &[4]);
+    assert_eq!(cluster.list_sequences(4), [0, 0, 0, 1, 0]);
+    assert_eq!(cluster.nodes[3].replica.phase(), Phase::Halted);
+    cluster.nodes[3].restart_replica(Restart::Replay);
+    assert_eq!(cluster.nodes[3].replica.phase(), Phase::Halted);
+
+    cluster.nodes[3].restore_disk(0, true);
+    run_among(&mut cluster, &[4]);
+    assert_eq!(
+        (cluster.nodes[3].replica.phase(), cluster.nodes[3].get_epoch()),
+        (Phase::Active, 2)
+    );
+}
+
+#[test]
+fn m1_change_that_breaks_the_table_of_nodes_is_invalid() {
+    use MembershipError::{Heir, Key, Promotion, Removal, TooFewVoters};
+    let genesis = create_governed_fixture(6, 2);
+    let (_, fixture) = genesis.decide_change(Change {
+        removed_nodes: [NodeId(5)].into(),
+        ..add_learner(6, 0, &genesis.committee)
+    });
+    let committee = &fixture.committee;
+    let seal = |chain, heir: Option<u16>| Change {
+        seals: vec![Seal { chain: NodeId(chain), end: Tip::default(), heir: heir.map(NodeId) }],
+        ..Change::default()
+    };
+    let mut reused_key = add_learner(7, 0, committee);
+    reused_key.learners[0].public_key = create_key(5).public_key();
+    let cases = [
+        (add_learner(8, 0, committee), MembershipError::NodeId { actual: NodeId(8), expected: 7 }),
+        (reused_key, Key(create_key(5).public_key())),
+        (
+            Change { learners: Vec::new(), ..add_learner(7, 9, committee) },
+            MembershipError::AddedFirm("firm-9".into()),
+        ),
+        (change_roles(&[5], &[]), Promotion(NodeId(5))),
+        (change_roles(&[], &[5]), Removal(NodeId(5))),
+        (change_roles(&[], &[0, 1]), TooFewVoters(3)),
+        (seal(4, None), MembershipError::Seal(NodeId(4))),
+        (seal(5, None), Heir(NodeId(5))),
+        (seal(5, Some(0)), Heir(NodeId(5))),
+    ];
+    for (change, expected) in cases {
+        assert_eq!(change.validate(committee), Err(expected.into()));
+    }
+    assert_eq!(seal(5, Some(4)).validate(committee), Ok(()));
+}
+
+#[test]
+fn m2_new_node_and_heir_need_the_approval_of_their_firm() {
+    let fixture = create_governed_fixture(7, 1);
+    for firm in [6, 7] {
+        let proposal =
+            Proposal::new(&fixture.committee, 0, Some(add_learner(7, firm, &fixture.committee)));
+        let is_complete = |firms: &[u16]| {
+            approve_by_firms(&proposal, firms)
+                .verify(&fixture.committee)
+                .unwrap()
+                .is_complete(&fixture.committee)
+        };
+        assert!(
+            !is_complete(&[0, 1, 2, 3, 4, 5]) && is_complete(&[0, 1, 2, 3, 4, firm]),
+            "firm {firm}"
+        );
+    }
+}
+
+#[test]
+fn m13_removal_must_leave_the_shards_that_an_absent_member_needs() {
+    let committee = create_governed_fixture(13, 1).committee;
+    let check = |removed: &[u16]| change_roles(&[], removed).check_shards(&[NodeId(0)], &committee);
+    assert_eq!([check(&[1, 2]), check(&[0, 1, 2, 3])], [Ok(()), Ok(())]);
+    assert_eq!(check(&[1, 2, 3]), Err(MembershipError::Shards { lost_count: 3, max_count: 2 }));
+}
