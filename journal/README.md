@@ -50,6 +50,7 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [checks-of-takeovers](checks-of-takeovers.md) | An independent check on real processes, failover times, and verdicts on changed tests |
 | [tokens](tokens.md) | One owner per producer: the table, its snapshots, and what the simulator found |
 | [upgrade-to-tokens](upgrade-to-tokens.md) | One cut per chain, instead of a position that all nodes agree on |
+| [checks-of-tokens](checks-of-tokens.md) | What a move and a failover take across regions, and races for one number on real processes |
 | [released-frontiers](released-frontiers.md) | `released` moves between sampled prefixes of the delivery order |
 | [client-backpressure](client-backpressure.md) | Node-wide quotas with dynamic shares, on h2 directly |
 | [history-checker](history-checker.md) | Check at the subscriber, merge summaries |
@@ -103,6 +104,7 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [promise-test](promise-test.md) | Faults from a seed, and disk losses ordered by the broadcast itself |
 | [test-exemptions](test-exemptions.md) | An independent check of exemptions and of tests that changed after a failure |
 | [checks-of-confirmation](checks-of-confirmation.md) | Independent fault runs of early showing, overlapping commits and subscriptions, and of their changed tests |
+| [checks-of-tokens-and-epochs](checks-of-tokens-and-epochs.md) | Independent fault runs of tokens, the upgrade, epochs and showing from memory together |
 | [default-retention](default-retention.md) | An implicit consumer, instead of deleting unread messages |
 | [held-space-shares](held-space-shares.md) | A dynamic threshold for each firm, on the compacted size |
 | [retention-forecast](retention-forecast.md) | A budget that follows the volume, and the time until publishing stops |
