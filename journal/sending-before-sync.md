@@ -46,12 +46,32 @@ One run each with the `simulation` profile, on 4 cores of a machine with a load 
 | 4 nodes at 2,000/s, and one of the senders has syncs of 300 ms | 97; 1,626 | 103; 604, and 52; 177 |
 | 4 nodes at 1,000/s, all with syncs of 20 ms | 279; 641 | 125; 337 |
 
+On 64 machines at the reference load, in one pair of runs, in which different machines were starved:
+
+| p99, ms | First pass: off | On | Later: off | On |
+|---|---|---|---|---|
+| Until half of the nodes had stored a batch | 737 | 215 | 260 | 166 |
+| At the median subscriber | 2,178 | 757 | 554 | 617 |
+| At the 90th percentile subscriber | 2,275 | 1,148 | 639 | 957 |
+
+Without it, senders' own commits still took 1.2 to 1.6 s in the first pass, although [spares](log-writes.md) were no longer filled.
+
 Receipts still wait for the sender's disk, and so does a batch that a peer has to pull from it. A sender still stops at 8 MiB of unsynced batches.
 
 ## Why it is off
 
 - Each restart of a node that has published costs an announcement and an opening with `q` acks, at every node. That is quadratic in bytes, and cubic if all restart.
 - Each announcement makes the chain's reports ineligible (B10), and can leave a node that loses its disk then waiting for every peer (S7).
-- It has not run on many machines. A graceful stop could clear the record, which would remove most of the cost.
+- Only its author has checked it. A graceful stop could clear the record, which would remove most of the cost.
+
+Before it becomes the default, an independent check must cover:
+
+- **Everything that a header states from unsynced records:** dependencies, the epoch, the expiry time, token transfers and requests. Crash between each and its sync,
+  also during an epoch change, a handover and a planned stop.
+- **Every reader of a dependency claim** (`Tally::get_claims`, `compute_known_height`). A late or replayed batch of the old incarnation raises a forgotten claim again.
+  Beside `f` liars, that may keep a node behind (C1) or from reopening its chain.
+- **S1 and S2:** damage to the record of the setting, a backup from before it, and an old disk or clone that only a header would have revealed.
+- **Restarts in a row,** with a full window: each adds an opening, and a chain holds only `MAX_OPENING_COUNT`.
+- **A restart of all nodes** at 64 and 1,000, a reopening with `f` peers down, and how much more often S7 needs an operator.
 
 With the setting always on, an own batch would need no proof of its sync (S1), so the mark's sync and the second series of tail copies could go.

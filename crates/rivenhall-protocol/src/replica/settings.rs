@@ -18,7 +18,8 @@ pub struct Settings {
     pub is_rejoining: bool,
     /// B12: own batches leave before their sync, so a slow disk does not delay them. It is off because
     /// each restart must then reopen the chain, which costs every node a certificate's worth of records and
-    /// can leave a recovering peer unsettled (S7). Turn it on where commits often take over 50 ms
+    /// can leave a recovering peer unsettled (S7). Turn it on where commits often take over 50 ms:
+    /// with slow senders among 64 machines, the median subscriber's p99 fell from 2,178 to 757 ms
     /// (`journal/sending-before-sync.md`).
     pub sends_before_sync: bool,
     /// Publishes are refused while this many bytes wait for a batch.
