@@ -32,14 +32,15 @@ because a hot sender would then depend on one connection.
 |---|---|
 | A path that is first used long after the onset | One repair, of 300 to 500 ms |
 | Liars that keep changing their credit | The p99 of a second varies between 320 and 930 ms |
-| Liars on all links of a node | 660 ms at 13 nodes. At 64 that node stays about 2 s behind, and the others do not wait for it. |
+| Liars on all links of a node | 660 ms at 13 nodes. At 64 that node stays about 2 s behind, and the p99 [is now 2.2 s everywhere](paths-and-parity.md#after-the-corrections). |
 | 21 dropping liars and 0.1% loss, at 64 nodes | Single nodes still stall for up to 2 s. The cause is not established. |
 | A region returns beside 13 dropping liars | Its last node needs 8 s after 5 s of absence, and up to 36 times the payload crosses regions meanwhile. Each of its nodes fetches its own backlog. |
 
 The first test of the bypass asserted the last second's p99 with chains near the size for stripes, and failed by chance when a rare stripe was first used then. It now has
 chains that are always or never striped, and the mixed load is held to the bound of one repair.
 
-`scenarios/lying-links.toml` drained without a violation on 16 real processes. They shared 4 busy cores, so its latency of 1.2 to 1.9 s, also before the lies, says nothing.
+`scenarios/lying-links.toml` drained without a violation on 16 real processes. So did three runs on 843448c2. The machine had a load average of 70 to 130, and the p99 was 1.2 to 5.4 s before the lies, so the
+latencies say nothing.
 
 ## One silent peer stopped a catch-up
 

@@ -59,3 +59,21 @@ The returning region is [now current after 8 s](lying-links.md#one-silent-peer-s
 **One path is the default.** It is the only one within 10 times the payload, and takes 0.11 cores less. A second path does not shorten the onset of silent or lying nodes,
 because with a third of the nodes faulty, both paths of many feeds fail. It does hide a starved relay, which is the usual fault of
 [real machines](reference-runs.md). So it stays as `protocol.second_path`.
+
+## After the corrections
+
+The same cells on 843448c2, which subscribes more sparingly, stripes from 64 KiB, and relieves a sender that lags.
+
+| Case | One path | Two paths |
+|---|---|---|
+| No fault | 379; 376; 7.7 | |
+| 3 nodes with 1 core for 3 s | 558; 371; 7.9 | 534; 370; 13.9 |
+| 21 silent | 1,247; 494; 5.1 | |
+| 21 dropping liars | 921; 409; 9.1 | |
+| The same with 0.1% loss | 938; 413; 17.4 | |
+| The same on all links of one node, without loss | **2,309; 2,234;** 10.8 | |
+
+**The second path has lost nearly all of its gain,** and one run on 64 machines showed none, because a starved sender set the p99 there. The setting can be deleted.
+
+**The last row is a regression, and is open.** It was 431 ms in the last second. The lag stays at about 2.2 s at every node, and 201 messages were incomplete 2 s after the load.
+My guess, which I have not traced, is that these are the eclipsed node's own messages: it lags, so it now leaves their distribution to its lying links.

@@ -172,3 +172,4 @@ and 0.9 GB at 256, and 4.7 GB there under load. That extrapolates to over 50 GB 
 
 The drain tests of `tests/scale.rs` draw the load, the spare CPU and the fault from a seed. On the first version of the new mechanism, each of the three failed at one of its first five seeds:
 a node without neighbors stayed 2 s behind with idle cores, a common backlog fell by 0.1 s per second at half of the CPU, and a paused region of 12 was not current after 12 s.
+All three are fixed. Of the seeds beyond the default three, only that last case was run again.

@@ -210,8 +210,8 @@ pub struct ProtocolConfig {
     #[serde(alias = "disable_detours")]
     pub disable_parity: bool,
     /// Sends every batch across regions twice, which cut the simulated p99 beside three starved machines
-    /// from 652 to 474 ms. It is off because 14 instead of 8 times the payload crosses regions; turn it
-    /// on where machines are often starved and those bytes are cheap (`journal/paths-and-parity.md`).
+    /// from 558 to 534 ms, and gained nothing on 64 real ones. It is off because 14 instead of 8 times the
+    /// payload crosses regions; try it only where those bytes are free (`journal/paths-and-parity.md`).
     pub second_path: bool,
     /// Set by `node run --rejoin` alone, so that it cannot be forgotten in a file.
     #[serde(skip)]
