@@ -270,7 +270,8 @@ them, because every ack that it will sign in that epoch covers it.
 
 **Full disks kept nodes out of the next epoch.** Each sender's final ack named a pending batch that a peer's share (G6) kept out. Entering now has a recovery's exemptions.
 That was not enough where the disks had no space for those batches at all, and the holder returned empty: no node was in the next epoch, so it confirmed and released nothing. B9 now also counts
-final acks if the voters have not changed. If they have, the way out is to remove or abandon the holder.
+final acks if the voters have not changed. If they have, the way out is to remove or abandon the holder. Nodes that have no space for each other's pending batches still stay in the
+ended epoch until then; publishing had stopped before.
 
 ## Joining and leaving
 
@@ -285,6 +286,11 @@ final acks if the voters have not changed. If they have, the way out is to remov
 - **The firm's expiry time ignores an added chain without a batch.** Otherwise it would fall to zero at different positions on different nodes, and the learner would
   never get `f+1` equal snapshots.
 - **Shards are not recoded.** A quorum of other voters says nothing about who holds a range's shards, so compaction stops at a range from before a change of voters.
+
+**Checked.** A quarter of the simulator's seeds add up to two nodes, promote, remove and seal them beside all other faults. They found that a promoted
+learner lost its permission to skip. Real processes found what they did not: a table of held space kept the size that it had at a segment's start.
+**Not checked:** the mutants of M5, M7, M9, M11 and O10 have never been run, no test compacts or rebuilds a range across a change of voters, no released
+cluster has added a node, and no change has run on more than 8 real nodes.
 
 ## Seals without endorsements
 
