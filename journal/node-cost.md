@@ -59,18 +59,18 @@ Three alternating rounds on an idle machine, with release builds. Each version h
 
 ## What stands in the way
 
-Percent of the samples at the reference load, with pushes and pulls, and with the record layer above:
+Percent of the samples at the reference load, with the earlier relays, the record layer and the next four changes:
 
 | Part | Percent |
 |---|---|
-| Peers: the kernel's send and receive paths, AES, the copy into the batch | 22 |
+| Peers: the kernel's send and receive paths, AES, the copy into the batch | 18 |
 | The engine, in which no function has over 2 by itself | 17 |
-| The log; maintenance with segments of 16 MiB; the subscriber's stream | 14; 11; 11 |
+| The log; maintenance with segments of 16 MiB; the subscriber's stream | 14; 11; 12 |
 | Hashing and checking bodies | 9 |
 | Ed25519; coding and hashing acks | 5; 4 |
 
-- **The profile is flat.** In this workload the kernel and the cryptographic loops alone take over half of the time, which is about the goal. The rest is
-  cache misses in code that runs once per batch or ack, so only fewer of those would remove it.
+- **The profile is flat.** In this workload the kernel and the cryptographic loops alone take about half of the time, which is nearly the goal. The rest is
+  probably cache misses in code that runs once per batch or ack, so only fewer of those would remove it.
 - **Waking other cores costs about 13%.** On an idle machine, the node took 0.71 and 0.69 cores on four cores, 0.68 on two and 0.60 on one.
 - **An older CPU has a higher floor.** Without AVX-512, AES took 10% of the samples, Ed25519 10% and BLAKE3 7%, and on 0.35 cores 10%, 9% and 13%.
 - **A backlog halves the cost without a mode.** A congested node sends 1 MB/s instead of 96, and verifies 2,000 to 3,400 signatures a second instead of
