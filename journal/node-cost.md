@@ -57,6 +57,19 @@ Three alternating rounds on an idle machine, with release builds. Each version h
 | `local-throughput`: thousands of messages/s | 79, 127, 108 | 131, 131, 141 |
 | ... µs per message and node | 16.5, 10.2, 11.2 | 9.9, 9.5, 8.9 |
 
+Stripes then started at 64 KiB, so the node sends as much as 5fc7d67 does. Another machine, without IFMA, with `node_cost` on four cores:
+
+| At ba26274b | 5fc7d67 | Main | Ratio of the medians |
+|---|---|---|---|
+| `node_cost` with a subscriber over TLS: cores | 0.83, 0.71, 0.60 | 0.53, 0.72, 0.62 | 0.87 |
+| ... over a Unix socket | | 0.49, 0.52, 0.65 | 0.74 |
+| On 0.3 cores: thousands of messages/s; p99, s | | 35, 26, 21; 2.7, 4.7, 4.9 | |
+| On 0.4 cores | | 49, 49, 39; 0.7, 1.0, 2.3 | |
+| `local-throughput`: thousands of messages/s | 87, 114, 117 | 128, 103, 127 | 1.11 |
+| ... µs per message and node | 16.6, 11.1, 9.1 | 8.6, 9.8, 8.7 | 0.79 |
+
+The ranges overlap, so these ratios are weak evidence. They also include the changes to dissemination, the log and the clients.
+
 ## What stands in the way
 
 Percent of the samples at the reference load, with the earlier relays, the record layer and the next four changes:
