@@ -79,3 +79,9 @@ The runs with liars and loss were dropped, because the run without faults had al
 - I also misread `cross_region_bytes` as sent bytes, and concluded that a starved node was not relieved. It counts received ones.
 - The machine of the slowest subscriber was saturated in every run: 1.7 busy cores, 1.9 to 2.1 stolen and 0.3 idle. Its node took 1.0, its
   clients 0.2 to 0.3 and the kernel 0.3 to 0.4.
+
+## Set 5: after the fixes for jitter
+
+1. Do the duplicates and the backlog of a starved hot sender disappear, and the slow commits of the first pass?
+2. What do `send_before_sync` (B12) and `second_path` gain? Both are off until this is known.
+3. Liars and packet loss, if the run without faults is good.
