@@ -268,3 +268,105 @@ Mistakes:
 ## Untried
 
 Read-ahead for lagging subscribers with direct I/O; machines with 8 cores.
+
+## The tables of 93c35bb, before confirmations
+
+`scenarios/reference*.toml` at commit `93c35bb`, on [separate machines](../docs/testing.md#many-machines) of 4 cores, with a named consumer on each.
+The runs used three sets of machines, from which none was discarded. Traffic passes through tunnels that use the same cores.
+The propagation floor is 259 ms, and clocks were up to 10 ms apart.
+
+The hypervisor takes about 0.2 cores from the median machine (**steal**), and for seconds or minutes 2 to 3 from a few. A machine needs
+1.75 cores for node, clients and tunnel, so those few fall behind. Completion waits for the last subscriber, so **they set p99**.
+The tables therefore also give the p99 of the median subscriber. Latencies are in ms.
+
+### The reference load
+
+**The goal of 310 ms at 50,000 messages/s is not met.** Each set of machines measured 120 s, after a first pass of 70 s
+in which the log grows. No message was refused. Bytes across regions are relative to the payload.
+
+| Set | p50 | p99 | p99.99 | Median second's p99 | Median subscriber | First pass p99 | Node cores, median (highest) | Memory | Across regions |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 335 | **2,344** | 2,835 | 408 | 333 | 7,688 | 0.62 (0.94) | 668 MiB | 8.2 x |
+| 2 | 357 | **1,720** | 2,582 | 442 | 353 | 2,864 | 0.66 (0.89) | 537 MiB | 8.6 x |
+| 3 | 332 | **1,971** | 2,748 | 404 | 340 | 5,992 | 0.66 (0.93) | 605 MiB | 8.5 x |
+
+Three runs of 30 s on another set, at commit `93381a8` with a 3 GiB budget, had a p99 of 473, 602 and 408 ms.
+
+A node receives 107 MB/s. A plain TCP mesh (`experiments/tcp_mesh.py`) gave the median machine of these sets 306 to 348 MB/s, and
+the slowest 81 to 157. On an older and more contended set, where it gave four machines under 90 MB/s, an earlier commit
+**did not sustain the load**.
+
+### Faults
+
+Each case ran once at 50,000 messages/s. "Current" is the time from a node's return until its subscriber has caught up.
+No node took more than 877 MiB.
+
+| Scenario | Case | Completion p99 | Median subscriber |
+|---|---|---|---|
+| `starvation` | The first 20 s, on disks that were never written | 2,849 | 701 |
+| | 8 machines lose half of every core for 60 s | 2,834 | 396 |
+| | A jump from 100 to 60,000/s | 1,137 | 375 |
+| `absent` | One node is away for 120 s. The others take 0.06 cores more, on average. | 3,533 | 357 |
+| `return` | One node is away for 60 s | 3,835 | 382 |
+| | It is current after 58 s | 4,747 | 415 |
+| `return-shards` | The same from shards, with a 3 GiB budget: current after 64 s | 15,160 | 404 |
+| `clients` | 1,000 publishers and 2,000 filtered subscriptions on the busiest node | 566 | 346 |
+| | One firm offers 150,000/s more, of which 5,800/s pass | 4,160 | 350 |
+| `lying-flood` | The same through a liar that sends to only some nodes | 1,073 | 354 |
+| `liars` | 21 nodes lie | 1,433 | 859 |
+| `failure` | 21 machines are cut off and lose power. The slowest message takes 1,963 ms. | 1,562 | 1,427 |
+| | Only a quorum runs | 478 | 442 |
+| | They return after 30 s, and are current after 10 to 43 s | 3,901 | 682 |
+| `burst` | 100,000/s for 10 s. The slowest message takes 11 s. | 9,750 | 5,403 |
+| `cut` | Two regions cannot reach each other, from 5 s into the cut | 525 | 328 |
+| `slow-node` | One node has 80 Mbit/s, and does not count | 1,367 | 491 |
+| | One node's disk has 10 MiB/s: no valid run | | |
+
+With 21 faulty nodes every quorum needs all other machines, so the slowest one delays every subscriber.
+
+![Completion latency while 21 nodes fail and return](latency-failure.png)
+
+In `failure`, the machines are cut off at 75 s and return at 105 s. Their publishers fail with them, which leaves 29,000 messages/s.
+Completion excludes their subscribers until they are current. The peak before the failure is one slow machine.
+
+### Other rates
+
+`reference-ramp`, one run with 10 s per rate. One machine with 1.3 to 2.2 cores of steal set every p99.
+
+![Completion latency against the offered rate](latency-load.png)
+
+| Messages/s | Completion p99 | Median subscriber | Node cores | Signatures verified per second |
+|---|---|---|---|---|
+| 1,000 | 352 | 292 | 0.22 | 2,385 |
+| 10,000 | 441 | 304 | 0.33 | 3,464 |
+| 25,000 | 588 | 317 | 0.45 | 3,873 |
+| 50,000 | 1,833 | 377 | 0.63 | 4,278 |
+| 60,000 | 6,916 | 391 | 0.70 | 4,402 |
+| 80,000 | 13,840 | 396 | 0.81 | 4,744 |
+| 90,000 | 20,910 | 427 | 0.87 | 4,876 |
+| 100,000 | 29,270 | 2,207 | 0.95 | 4,880 |
+
+```sh
+pip install matplotlib
+scripts/plot_latency.py load report.json load.png    # or: timeline
+```
+
+### Packet loss
+
+Loss between all regions, with [parity](../docs/dissemination.md#packet-loss) and with `protocol.disable_parity`. Each cell is one run, and has the
+completion p99, the median subscriber's p99 and the node's cores.
+
+| Packets; messages/s | Loss | Parity | TCP alone |
+|---|---|---|---|
+| 60,000 bytes; 50,000 | 0.1% | 487; 317; 0.75 | 25,880; 599; 0.67 |
+| | 1% | 481; 356; 0.78 | 39,780; 577; 0.80 |
+| 1,500 bytes; 10,000 | 0.1% | 7,570; 414; 0.63 | 12,290; 535; 0.53 |
+| | 1% | 10,610; 608; 0.66 | 14,540; 1,723; 0.54 |
+
+Compare the designs by the median subscriber: with large packets they ran on different sets, and TCP's had a machine that could not keep up.
+Parity sent 13 to 17 times the payload across regions, and TCP alone 8 to 12 times. The small packets ran at commit `00363cf` on a separate,
+contended set. Without loss, that set had a p99 of 603 ms at 10,000 messages/s and 3,900 ms at 15,000.
+
+**0.1% loss together with 21 silent nodes did not sustain the load:** about half of it completed, with a p99 of 39 s. That run had a
+3 GiB budget, which limits a sender to 12 MiB in flight, and both faults from its first second. The
+[scenario](../scenarios/reference-loss-silent.toml) says how to avoid both.

@@ -85,3 +85,60 @@ The runs with liars and loss were dropped, because the run without faults had al
 1. Do the duplicates and the backlog of a starved hot sender disappear, and the slow commits of the first pass?
 2. What do `send_before_sync` (B12) and `second_path` gain? Both are off until this is known.
 3. Liars and packet loss, if the run without faults is good.
+
+Commit 0db5919 with the clients on a Unix socket, one run each, for 83 core-hours. No run had a violation. My time limit stopped the first run
+after every message had completed, but before its final records (*).
+
+| 50,000/s | First 70 s | Steady | Receipt p50 | Node cores | Across regions |
+|---|---|---|---|---|---|
+| Limit, one null run | | 320; 520; 3,723 | | | |
+| 5fc7d67, clients on TCP | 1,128; 1,652; 11,160 | 1,065; 1,195; 5,415 | 489 | 0.86 | 9.2 |
+| Defaults * | 2,178; 2,275; **26,340** | 554; 639; **36,260** | 414 | 0.87 | 9.0 |
+| `send_before_sync` | 757; 1,148; 12,590 | 617; 957; 12,040 | 414 | 0.90 | 9.1 |
+| `second_path` | 3,452; 3,519; 11,470 | 3,641; 3,684; 20,030 | 439 | 0.91 | 13.9 |
+
+**The last subscriber was worse than at 5fc7d67 in all three runs.** Its machine lost 2.4, 1.7 and no cores in the steady phase, against 1.1 at
+5fc7d67. The one without steal used only 0.6 cores, like the stalled disks of set 4. So the runs cannot rank the builds there, and show no gain.
+
+| Steady, defaults: p50 / p99 of 513 batches | Half | 90% | Last |
+|---|---|---|---|
+| Stored | 119 / 260 | 180 / 447 | 32,432 / 37,031 |
+| Acked | 131 / 274 | 195 / 471 | 32,727 / 37,888 |
+| Delivered | 262 / 412 | 305 / 465 | 32,605 / 37,236 |
+| Confirmed | 348 / 497 | 382 / 540 | 32,606 / 37,236 |
+
+| Cores, of 4 | Median machine | That of the last subscriber |
+|---|---|---|
+| Node: workers; gRPC; log; maintenance | 0.62; 0.11; 0.10; 0.03 | 0.48; 0.09; 0.16; 0.11 |
+| Clients | 0.17 | 0.21 |
+| Interrupts; kernel threads and the tunnel | 0.18; 0.66 | 0.09; 0.09 |
+| Idle while waiting for the disk; otherwise | 0.12; 1.51 | 0.09; 0.27 |
+| Steal | 0.24 | 2.40 |
+| Node threads that wait for a core | 0.39 | 1.45 |
+
+- The duplicates from other regions fell from 13.8 to 0.4 MB/s per node.
+- With `send_before_sync`, the p99 until half of the nodes had stored a batch fell from 737 to 215 ms in the first pass, and from 260 to 166 ms later.
+- The slowest machine delivered 35,300 to 38,700/s. In a profile of it, no function of the node has over 3% of the samples.
+
+| Faults, on an empty disk | p99 | Receipt p50 | Across regions |
+|---|---|---|---|
+| 100/s, before the jump | 665; 698; 739 | 359 | |
+| The first second of 50,000/s | 1,689; 1,964; 3,143 | 715 | |
+| 100,000/s for 10 s | 14,280; 14,320; 26,580 | 1,870 | 13.5 |
+| 5 to 20 s after that | 10,590; 10,630; 21,440 | 476 | |
+| 0.1% loss, also within regions | 2,217; 2,269; 3,640 | 433 | 15.3 |
+| 0.1%, and then 1% for 12 of 20 s | 1,356; 1,480; 4,115 | 473 | |
+| 21 liars that ack nothing and drop pushes | 30,110; 30,250; 30,300 | 3,551 | 12.3 |
+
+All three runs drained. The one with liars took 61 s for 40 s of load, and 5fc7d67 was not run beside it.
+
+## What stands in the way
+
+1. **The cost per message on a starved machine.** It needs about a third less, and the node costs what it did at 5fc7d67 ([node-cost](node-cost.md)).
+2. **The window of one sender.** 21 MiB per receipt time is 12 MB/s at 1.9 s and 6 MB/s at 3.5 s, and node 0 is offered 43 and 21 MB/s in the burst and
+   beside the liars. Its own lag stayed below 0.5 s in both. The arithmetic fits, but I ran no larger window. All chains have equal windows, although the load is skewed.
+3. **The sender's own commit,** until `send_before_sync` has had an independent check and is the default.
+4. **Publishers stay on a starved node** while their sibling is idle, as long as receipts keep arriving.
+5. **Disks that stall for over 2.5 s,** which is what B11's 256 MiB cover at this load.
+
+A comparison of the last subscriber needs many more runs than one pair, or the same starvation in each.
