@@ -203,6 +203,8 @@ I found these by reading. The simulator showed no difference under pauses, so th
 - A second copy that came late counted as a failure of the path, **also if it was the subscription's own.** A subscription at a distant partner then never ended.
 - Any two repairs within 30 s counted as one lasting fault, which held the path's subscriptions for up to 22 s. Now only a relapse does: a failure within 2 s of a subscription's end.
   On cold connections, that took a tenfold load from 3.9 copies and 489 ms to 3.5 and 366.
+- Without any hold, the copies in flight ended a new subscription, and `withheld_batches_add_less_than_one_hop` failed (550 ms instead of 310). With at least 500 ms it passes, and the
+  tenfold load has 3.0 copies and 351 ms. Holding a relapse for 4 s at once did not fix the first test, and failed the second.
 
 Subscribing only after 500 ms of failures did not lower the bytes under pauses (7.5 against 7.6), and failed the tests with dropping liars. Subscribing to one feed first, and to its path later, did not settle in time either.
 
@@ -239,7 +241,10 @@ On the fifth set of real machines, 0db5919a had a steady p99 of 554 ms at half o
 
 What stands in the way:
 
-- **The onset of a fault** costs a repair delay and a round trip to another region, and again for each faulty peer that is asked. Every goal holds once the paths have moved.
+- **The onset of a fault** costs a repair delay and a round trip to another region, and again for each faulty peer that is asked. In the simulator, the goals of this table hold once the paths have moved.
+- **A node with liars on all its links now delays every node,** at a steady p99 of 2.2 s (`measure_goals.sh BIN eclipse`; 431 ms before 0db5919a). It is not traced. Probably that node
+  lags, hands its stripes only to its lying neighbors, and its own claims then wait the 1.5 s that protect a starved sender.
+- **On the fifth set, 21 liars had a p99 of 30 s, and a burst 14 s.** Both fit a hot sender's window divided by its receipt time. The simulator shows neither.
 - **A returning region** is not current within twice its absence: 10 s after its return, its last node was still 6 s behind. That run precedes the repetition of a blocking range request.
 - **Real machines with pauses still get 2 to 14 MB/s twice inside their region.** Probably they read a neighbor's announcement before the entry's push. Delaying those announcements by one round is untried.
 - **`regions-32` misses 343 ms.** On a quiet machine its p99 was 402 ms, 361 with intervals of 20 ms (27% more CPU), and 345 without wake-up moderation too (45% more).

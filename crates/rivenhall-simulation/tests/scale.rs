@@ -7,9 +7,9 @@ use rivenhall_protocol::TrafficKind;
 use rivenhall_simulation::{ScaleReport, ScaleRun};
 
 /// By seed. The first has no relays, and the last has regions that are no full mesh.
-const NODE_COUNTS: [u16; 6] = [7, 16, 32, 40, 64, 96];
-/// The larger sizes take minutes. `DRAIN_SEEDS=3..60` selects other seeds.
-const DEFAULT_SEEDS: &str = "0..3";
+const NODE_COUNTS: [u16; 6] = [7, 16, 24, 40, 64, 96];
+/// The two largest sizes take minutes. `DRAIN_SEEDS=4..60` selects other seeds.
+const DEFAULT_SEEDS: &str = "0..4";
 const FAULT_SECONDS: u64 = 3;
 
 fn simulate(arguments: &str) -> ScaleReport {

@@ -17,6 +17,8 @@ use crate::wire::link::{Feed, Lane};
 const MAX_DUPLICATE_COUNT: usize = 3;
 /// A path that fails this soon after the end of a subscription has not recovered.
 const RELAPSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The copies that are on their way at the start of a subscription do not show that its path works.
+const MIN_HOLD_DURATION: Duration = Duration::from_millis(500);
 const MAX_HOLD_DURATION: Duration = Duration::from_secs(30);
 
 /// The first exit of some feeds, and whether they carry acks.
@@ -79,7 +81,7 @@ impl Subscriptions {
                 .clamp(RELAPSE_TIMEOUT / 2, MAX_HOLD_DURATION)
                 * u32::from(view.now < ended_at + RELAPSE_TIMEOUT);
         }
-        let held_until = view.now + fault.hold_duration;
+        let held_until = view.now + fault.hold_duration.max(MIN_HOLD_DURATION);
         self.subscribe_feed(peer, feed, (path, held_until), links, view);
         if feed.lane == Lane::Acks {
             return;
