@@ -204,7 +204,8 @@ I found these by reading. The simulator showed no difference under pauses, so th
 - Any two repairs within 30 s counted as one lasting fault, which held the path's subscriptions for up to 22 s. Now only a relapse does: a failure within 2 s of a subscription's end.
   On cold connections, that took a tenfold load from 3.9 copies and 489 ms to 3.5 and 366.
 - Without any hold, the copies in flight ended a new subscription, and `withheld_batches_add_less_than_one_hop` failed (550 ms instead of 310). With at least 500 ms it passes, and the
-  tenfold load has 3.0 copies and 351 ms. Holding a relapse for 4 s at once did not fix the first test, and failed the second.
+  tenfold load has 3.0 copies and 351 ms. But `node_with_a_tenth_of_the_needed_bandwidth_delays_no_other` then had 660 ms against its limit of 655, and 667 with 1 s. I did not find
+  out why, so **that hold applies only without relays.** Holding a relapse for 4 s at once did not fix the first test, and failed the second.
 
 Subscribing only after 500 ms of failures did not lower the bytes under pauses (7.5 against 7.6), and failed the tests with dropping liars. Subscribing to one feed first, and to its path later, did not settle in time either.
 

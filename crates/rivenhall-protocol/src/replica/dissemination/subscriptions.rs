@@ -18,6 +18,7 @@ const MAX_DUPLICATE_COUNT: usize = 3;
 /// A path that fails this soon after the end of a subscription has not recovered.
 const RELAPSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The copies that are on their way at the start of a subscription do not show that its path works.
+/// It applies only without relays: beside a slow relay it raised the p99 (`journal/dissemination.md`).
 const MIN_HOLD_DURATION: Duration = Duration::from_millis(500);
 const MAX_HOLD_DURATION: Duration = Duration::from_secs(30);
 
@@ -81,7 +82,8 @@ impl Subscriptions {
                 .clamp(RELAPSE_TIMEOUT / 2, MAX_HOLD_DURATION)
                 * u32::from(view.now < ended_at + RELAPSE_TIMEOUT);
         }
-        let held_until = view.now + fault.hold_duration.max(MIN_HOLD_DURATION);
+        let min_duration = MIN_HOLD_DURATION * u32::from(!overlay.topology.has_relays());
+        let held_until = view.now + fault.hold_duration.max(min_duration);
         self.subscribe_feed(peer, feed, (path, held_until), links, view);
         if feed.lane == Lane::Acks {
             return;
