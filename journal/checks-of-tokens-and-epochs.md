@@ -38,8 +38,9 @@ refuses a single attempt of a message that has others. The checks of P6 and O8 h
 |---|---|---|---|---|---|---|
 | dab7287 | 14 | 5; 3; 0; 0 | 259 | 212 | 261,085 | 2,064,178 |
 | 3cfedf2 | 28 | 4; 7; 0; 0 | 551 | 322 | 515,901 | 4,505,504 |
-| 0db5919a | 10 | 2; 1; 0; 10 | 256 | 66 | 165,269 | 1,174,956 |
-| Joining and leaving, before they landed (debug) | 17 | 4; 0; 15; 2 | 382 | 143 | 286,064 | 2,413,276 |
+| 0db5919a | 13 | 2; 2; 0; 13 | 345 | 86 | 215,312 | 1,539,366 |
+| Joining and leaving, before they landed (debug) | 18 | 4; 0; 16; 2 | 415 | 157 | 302,872 | 2,545,978 |
+| 36490092 (debug) | 8 | 1; 0; 5; 2 | 154 | 81 | 124,634 | 921,288 |
 
 - **No run had a lost message, a second content or ID under one number, a false receipt or a wrong order.**
 - `tests/promises` passed with seed 101, and the simulator with seeds 700,000 to 701,114, both on dab7287.
@@ -55,22 +56,26 @@ across the upgrade or a disk loss; and four siblings that all create names, at r
 
 ## Finds
 
-Numbers 7 to 9 were found before joining and leaving landed.
+Numbers 7 to 9 were found before joining and leaving landed. The last rechecks used 36490092.
 
 | | Trigger | Effect | Recheck |
 |---|---|---|---|
 | 1 | A retry after `max_payload_bytes` has fallen below its delivered message | Refused as too large, with the advice to split it, instead of its receipt | Fixed |
 | 2 | `max_payload_bytes` rises while `publish --lines` runs | The command keeps the old limit | Fixed |
-| 3 | A second stream waits for an undelivered original, which a handover drops | That stream never gets a response | Not yet |
+| 3 | A second stream waits for an undelivered original, which a handover drops | That stream never gets a response | Fixed |
 | 4 | A node misses an epoch, and its backlog exceeds its budget | It shows nothing before it has covered the newest tips (M5, M6), so its consumers free nothing. Its peers hold all for it, and publishing stops for good | Fixed |
-| 5 | An epoch ends while the disks are full, with pending batches that a peer has no space for | Those nodes cannot enter the next. If the holder then recovers, it needs their acks (M10), and all wait for good | Not yet |
-| 6 | A receipt has a certificate of a new epoch, and a sibling lags | The client asks that sibling for the history, and reports an unknown outcome | Not yet |
-| 7 | A new voter's batch enters a segment that the count of held data has already scanned | Most nodes panic at once | Not yet |
-| 8 | A cursor names a member that a lagging or recovering node does not know yet | A final `INVALID_ARGUMENT` for a valid cursor | Not yet |
-| 9 | A learner falls behind what its peers retain, and is promoted meanwhile | It needs `--rejoin`, and fills the peers' disks until then | Not yet |
+| 5 | An epoch ends while the disks are full, with pending batches that a peer has no space for | Those nodes cannot enter the next. If the holder then recovers, it needs their acks (M10), and all wait for good | The deadlock is gone in 9 of 9 runs, and `--remove` works in 3 of 3. Another change still waited for space in 3 of 5; abandoning the holder ended that |
+| 6 | A receipt has a certificate of a new epoch, and a sibling lags | The client asks that sibling for the history, and reports an unknown outcome | Its fix was not rechecked |
+| 7 | A new voter's batch enters a segment that the count of held data has already scanned | Most nodes panic at once | No panic in 4 runs, against 3 of 10 before |
+| 8 | A cursor names a member that a lagging or recovering node does not know yet | A final `INVALID_ARGUMENT` for a valid cursor | Fixed |
+| 9 | A learner falls behind what its peers retain, and is promoted meanwhile | It needs `--rejoin`, and fills the peers' disks until then | Not rechecked |
+| 10 | After two additions and a sealed removal, a node starts with an empty disk and the `committee.toml` of epoch 0 | It rejects a message of each peer as malformed, reconnects without end, and learns no epoch. The peers fill up | Open on 36490092. With the file from `committee fetch`, it learns the epoch and begins its recovery |
 
 Finds 4 and 5 have one cause, which a change of the rules should be checked for: a step that needs disk space, while only its result can free any.
 They appeared only with budgets that the run exceeded. `GetStatus.delivered` now falls after a crash, by what the node had shown from memory, as P3 allows.
+
+Find 10 occurred in one run, with an archive, deletions, repeated attempts and a pending proposal. It recurred when those nodes were restarted.
+Three short sequences of similar changes did not cause it, so its cause is unknown.
 
 ## Not tried
 
