@@ -66,16 +66,16 @@ Numbers 7 to 9 were found before joining and leaving landed. The last rechecks u
 | 4 | A node misses an epoch, and its backlog exceeds its budget | It shows nothing before it has covered the newest tips (M5, M6), so its consumers free nothing. Its peers hold all for it, and publishing stops for good | Fixed |
 | 5 | An epoch ends while the disks are full, with pending batches that a peer has no space for | Those nodes cannot enter the next. If the holder then recovers, it needs their acks (M10), and all wait for good | The deadlock is gone in 9 of 9 runs, and `--remove` works in 3 of 3. Another change still waited for space in 3 of 5; abandoning the holder ended that |
 | 6 | A receipt has a certificate of a new epoch, and a sibling lags | The client asks that sibling for the history, and reports an unknown outcome | Its fix was not rechecked |
-| 7 | A new voter's batch enters a segment that the count of held data has already scanned | Most nodes panic at once | No panic in 4 runs, against 3 of 10 before |
+| 7 | A new voter's batch enters a segment that the count of held data has already scanned | Most nodes panic at once | No panic in 5 runs, against 3 of 10 before |
 | 8 | A cursor names a member that a lagging or recovering node does not know yet | A final `INVALID_ARGUMENT` for a valid cursor | Fixed |
 | 9 | A learner falls behind what its peers retain, and is promoted meanwhile | It needs `--rejoin`, and fills the peers' disks until then | Not rechecked |
-| 10 | After two additions and a sealed removal, a node starts with an empty disk and the `committee.toml` of epoch 0 | It rejects a message of each peer as malformed, reconnects without end, and learns no epoch. The peers fill up | Open on 36490092. With the file from `committee fetch`, it learns the epoch and begins its recovery |
+| 10 | After members have joined, a node starts with an empty disk and the `committee.toml` of epoch 0 | It rejects a message of each peer as malformed, reconnects without end, and learns no epoch. The peers fill up | Open on 36490092. With the file from `committee fetch`, it learns the epoch and begins its recovery |
 
 Finds 4 and 5 have one cause, which a change of the rules should be checked for: a step that needs disk space, while only its result can free any.
 They appeared only with budgets that the run exceeded. `GetStatus.delivered` now falls after a crash, by what the node had shown from memory, as P3 allows.
 
-Find 10 occurred in one run, with an archive, deletions, repeated attempts and a pending proposal. It recurred when those nodes were restarted.
-Three short sequences of similar changes did not cause it, so its cause is unknown.
+Find 10 occurred in 2 of 5 runs with changes of members, and recurred when the nodes were restarted. Three short sequences of such changes did not cause it.
+The likely cause, from reading the code: `Statements::verify` limits the announcements of an S2 reply by the size of the committee that the receiver knows.
 
 ## Not tried
 
