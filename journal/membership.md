@@ -289,7 +289,8 @@ ended epoch until then; publishing had stopped before.
 
 **Checked.** A quarter of the simulator's seeds add up to two nodes, promote, remove and seal them beside all other faults. They found that a promoted
 learner lost its permission to skip. Real processes found what they did not: a table of held space kept the size that it had at a segment's start.
-**Not checked:** the mutants of M5, M7, M9, M11 and O10 have never been run, no test compacts or rebuilds a range across a change of voters, no released
+The directed tests detect 55 of the 56 mutants of the M rules and O10, and miss "M10 acceptance is not adopted".
+**Not checked:** no test compacts or rebuilds a range across a change of voters, no released
 cluster has added a node, and no change has run on more than 8 real nodes.
 
 ## Seals without endorsements

@@ -342,3 +342,14 @@ fn m5_node_confirms_with_the_reports_of_an_epoch_that_it_cannot_enter_yet() {
         (0, true)
     );
 }
+
+#[test]
+fn m5_final_acks_count_for_nothing_at_a_node_without_the_succession() {
+    let old = create_governed_fixture(4, 1);
+    let (mut node, batches) = (Node::new(&old, 0), old.create_chain(1, 1, "a"));
+    node.receive_batches(&batches);
+    receive_final_acks(&mut node, &old, &[1, 2, 3], &[&batches[0]], &[&batches[0]]);
+    assert_eq!(node.list_delivered(), []);
+    node.receive_frame(1, &old.sign_certificate(&batches, 1..4));
+    assert_eq!((node.list_delivered(), is_confirmed(&node, "1:1")), (vec![(1, 1)], false));
+}
