@@ -75,7 +75,7 @@ Finds 4 and 5 have one cause, which a change of the rules should be checked for:
 They appeared only with budgets that the run exceeded. `GetStatus.delivered` now falls after a crash, by what the node had shown from memory, as P3 allows.
 
 Find 10 occurred in 2 of 5 runs with changes of members, and recurred when the nodes were restarted. Three short sequences of such changes did not cause it.
-The likely cause, from reading the code: `Statements::verify` limits the announcements of an S2 reply by the size of the committee that the receiver knows.
+The likely cause, from reading the code: `Statements::verify` limited the announcements of an S2 reply by the size of the committee that the receiver knows. Such a reply now leads to a request for the history; that change has no test, and the failing run was not repeated.
 
 ## Not tried
 

@@ -72,8 +72,10 @@ impl RecoveryMessage {
 impl Statements {
     fn verify(&self, committee: &Committee) -> Result<(), PeerFault> {
         let Self { ack, header, announcements, evidence } = self;
-        let is_bounded = announcements.len().div_ceil(2).max(evidence.len()) <= committee.size();
-        ensure(is_bounded, postcard::Error::DeserializeBadEncoding)?;
+        let node_count = announcements.len().div_ceil(2).max(evidence.len());
+        ensure(node_count <= Committee::MAX_SIZE, postcard::Error::DeserializeBadEncoding)?;
+        // M1: the sender may know more nodes, which is no fault.
+        committee.check_chain_count(node_count.max(committee.size()))?;
         ack.iter().try_for_each(|ack| ack.verify_signature(committee))?;
         header.iter().try_for_each(|header| header.verify_signature(committee))?;
         announcements.iter().try_for_each(|it| it.verify(committee))?;
