@@ -388,5 +388,6 @@ Its outbox, its restore and its database.
 
 Bugs of the simulator and the scenarios.
 
+- [progress_check_ignores_late_seal](progress_check_ignores_late_seal.md)
 - [retention_scenario_needs_fast_machine](retention_scenario_needs_fast_machine.md)
 - [simulator_forgets_clock_jump](simulator_forgets_clock_jump.md)

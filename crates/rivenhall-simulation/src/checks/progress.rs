@@ -34,6 +34,7 @@ fn poll_progress(world: &mut World, mut target: Option<Position>) {
     let promised = compute_promised_heights(world);
     let obstacle = find_unresolved_producer(world).or_else(|| {
         let target = target.get_or_insert(promised);
+        remove_sealed_batches(world, target);
         find_lagging_node(world, target)
             .or_else(|| find_lagging_subscriber(world, target))
             .or_else(|| find_stale_node(world))
@@ -70,6 +71,15 @@ fn compute_promised_heights(world: &World) -> Position {
         heights[seal.chain] = seal.end.height;
     }
     heights
+}
+
+/// M9: a seal that is decided after `target` was fixed drops the certified batches beyond it.
+/// P1 and P5 still apply to those that an honest node has shown.
+fn remove_sealed_batches(world: &World, target: &mut Position) {
+    for seal in world.committee.seals() {
+        let max_height = seal.end.height.max(world.history.shown[seal.chain]);
+        target[seal.chain] = target[seal.chain].min(max_height);
+    }
 }
 
 fn find_unresolved_producer(world: &World) -> Option<String> {
