@@ -54,6 +54,15 @@ pub(super) struct OutlineFile {
 }
 
 impl OutlineFile {
+    /// M1: a header has one dependency per chain of its own epoch, which may precede an added node.
+    fn is_well_formed(&self, committee: &Committee) -> bool {
+        self.set.is_well_formed(committee)
+            && self.headers.iter().all(|header| {
+                let chain_count = committee.get_committee(header.epoch).map(Committee::size);
+                chain_count == Some(header.dependencies.chain_count())
+            })
+    }
+
     /// The outlines of `chain` from `first` on.
     pub(super) fn list_outlines(
         &self,
@@ -230,11 +239,7 @@ impl Store {
         let is_well_formed = |file: &OutlineFile| {
             let summaries = &self.history.catalog.read().files;
             summaries.get(&number).is_some_and(|summary| summary.ranges == file.set.ranges)
-                && file.set.is_well_formed(&self.committee)
-                && file
-                    .headers
-                    .iter()
-                    .all(|it| it.dependencies.chain_count() == self.committee.size())
+                && file.is_well_formed(&self.committee)
         };
         let file = file.filter(is_well_formed).map(Arc::new);
         match &file {

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rivenhall_protocol::{
-    Counter, Cursor, NodeId, Outgoing, PeerMessage, RangeId, RangeRequest, RangeResponse, Record,
-    Shard,
+    AddedNode, Answer, Change, ChunkId, Counter, Cursor, NodeId, Outgoing, PeerMessage, Query,
+    RangeId, RangeRequest, RangeResponse, Record, Shard, SnapshotPart,
 };
 use rivenhall_storage::{FileSystem, MemoryArchive, MemoryFileSystem, StoreOptions, prepare_store};
 
-use crate::cluster::{Cluster, Node, create_committee};
+use crate::cluster::{Cluster, Node, create_committee, create_key};
 use crate::fixture::{SMALL_OPTIONS, fail_all_reads, list_files, read_from_cursor};
 
 const BUDGET_BYTES: u64 = 2 << 20;
@@ -250,6 +250,36 @@ fn shard_and_outline_files_outlast_a_start_that_cannot_read_them() {
     for name in &names {
         assert!(file_system.open_file(name).is_ok(), "{name} is removed");
     }
+}
+
+#[test]
+fn g5_outline_files_of_an_earlier_epoch_are_read_after_a_node_is_added() {
+    let mut cluster = create_compacted_cluster(RANGE_BYTES);
+    let position = cluster.nodes[HOLDER.index()].replica.durable_state().get_position();
+    let chunk = ChunkId { position, part: SnapshotPart::Producers { offset: 0 } };
+    let attest_chunk = |node: &Node| match node.reader.answer_query(Query::Attest(chunk.clone())) {
+        Answer::Attest(attestation) => attestation.map(|it| it.digest),
+        answer => panic!("expected an attestation, got {answer:?}"),
+    };
+    let expected = attest_chunk(&cluster.nodes[HOLDER.index()]).unwrap();
+    let file_system = cluster.nodes[HOLDER.index()].file_system.clone();
+    // The restart empties the cache of outline files.
+    restart_node(&mut cluster, HOLDER, file_system.clone());
+    let names = list_files(&file_system, ".outlines");
+    assert!(!names.is_empty());
+
+    let learner = AddedNode {
+        id: NodeId(10),
+        firm: "firm-0".into(),
+        public_key: create_key(NodeId(10)).public_key(),
+        region: String::new(),
+        peer_address: String::new(),
+    };
+    let change = Change { learners: vec![learner], ..Change::default() };
+    let holder = &cluster.nodes[HOLDER.index()];
+    holder.reader.committee().advance_to(&Arc::new(cluster.committee.preview_change(&change)));
+    assert_eq!(attest_chunk(holder), Some(expected));
+    assert_eq!(list_files(&file_system, ".outlines"), names);
 }
 
 #[test]
