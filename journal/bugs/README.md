@@ -88,6 +88,7 @@ Lost, old and empty disks (S1 to S7).
 
 Skipping deleted history (G5).
 
+- [added_node_deletes_outlines](added_node_deletes_outlines.md): no peer could attest a snapshot after a node was added
 - [liar_holds_snapshot](liar_holds_snapshot.md): a partly abandoned liar makes a snapshot wait (open)
 - [lost_base_blocks_recovery](lost_base_blocks_recovery.md)
 - [recovery_holds_stable_history](recovery_holds_stable_history.md): a replaced disk filled with stable history
@@ -388,5 +389,6 @@ Its outbox, its restore and its database.
 
 Bugs of the simulator and the scenarios.
 
+- [progress_check_ignores_late_seal](progress_check_ignores_late_seal.md)
 - [retention_scenario_needs_fast_machine](retention_scenario_needs_fast_machine.md)
 - [simulator_forgets_clock_jump](simulator_forgets_clock_jump.md)
