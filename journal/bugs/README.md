@@ -165,6 +165,7 @@ Uploads, generations, indexes and outages.
 - [archive_layout_false_gap](archive_layout_false_gap.md): 404s at a start made the archive count as deleted
 - [archive_mac_downgrade](archive_mac_downgrade.md)
 - [archive_missing_part_cached](archive_missing_part_cached.md): One read during an outage blocked replays
+- [archive_of_later_epoch](archive_of_later_epoch.md): After a disk loss, an index with the chain of a new node counted as lost
 - [archive_outage_moves_base](archive_outage_moves_base.md): 3 s of 404s blocked a later recovery
 - [archive_retry_search_limit](archive_retry_search_limit.md): A retry gave up after 512 indexes
 - [archive_unmounted_at_start](archive_unmounted_at_start.md): An unmounted archive was taken for a new one

@@ -57,6 +57,11 @@ pub enum StorageError {
         "the archive is incomplete, or not the one that this node has written to: {reason}; mount or restore it, or restart with --adopt-archive to continue without what it lacks"
     )]
     WrongArchive { reason: String },
+    /// M1: after a disk loss, the archive may be ahead of the log. The index is intact.
+    #[error(
+        "archive object {key} is from an epoch after {epoch}, the newest that this node knows; it is readable once the node has learned that epoch from its peers"
+    )]
+    ArchiveOfLaterEpoch { key: String, epoch: u64 },
     /// G1: the requested data is below the retention floor.
     #[error("the requested data is older than what the node retains")]
     Deleted,

@@ -104,9 +104,13 @@ impl LogProgress {
     pub(crate) fn is_well_formed(&self, committee: &Committee) -> bool {
         let values =
             self.chains.iter().flat_map(|it| [it.height.0, it.sequence.0, it.closed_range_count]);
-        self.chains.len() <= committee.size()
+        !self.has_unknown_chain(committee)
             && values.chain([self.last_index.0]).all(|value| value <= 1 << 63)
-            && self.snapshot_cursor.iter().all(|id| committee.contains(id.sender))
+    }
+
+    pub(crate) fn has_unknown_chain(&self, committee: &Committee) -> bool {
+        self.chains.len() > committee.size()
+            || self.snapshot_cursor.iter().any(|id| !committee.contains(id.sender))
     }
 
     pub(crate) fn next_index(&self) -> LogIndex {

@@ -136,6 +136,10 @@ pub(crate) fn check_read<T>(
         Err(_) if world.machines[machine].is_faulty => None,
         Err(error) if error.is_damage() && world.machines[machine].is_damaged => None,
         Err(StorageError::Archive { .. }) if has_archive_fault => None,
+        // M1: only a disk loss or a restore makes a node forget an epoch that it has archived.
+        Err(StorageError::ArchiveOfLaterEpoch { epoch, .. }) if epoch < world.committee.epoch() => {
+            None
+        }
         Err(error) => panic!("a read of machine {machine} fails without a fault: {error}"),
     }
 }

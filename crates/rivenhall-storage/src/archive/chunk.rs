@@ -86,6 +86,12 @@ impl ChunkHeader {
         })
     }
 
+    /// Whether the index `body` has the chain of a node that `committee` does not contain.
+    pub(super) fn has_unknown_chain(body: &[u8], committee: &Committee) -> bool {
+        postcard::take_from_bytes(body)
+            .is_ok_and(|(header, _): (Self, _)| header.generation.end.has_unknown_chain(committee))
+    }
+
     /// Whether `deliveries` lead from the chunk's start to its end, without a gap in any chain.
     fn is_spanned_by(&self, deliveries: &[IndexedDelivery]) -> bool {
         let (mut progress, end) = (self.start.clone(), &self.generation.end);

@@ -7,14 +7,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rivenhall_protocol::Digest;
+use rivenhall_protocol::{Committee, Digest};
 use serde::{Deserialize, Serialize};
 
 use super::Archive;
 use super::chunk::ChunkHeader;
 use super::objects::seal_body;
 use crate::envelope::encode_body;
-use crate::error::Result;
+use crate::error::{Result, StorageError};
 
 /// A legacy index starts with a chunk number, which is positive.
 const AUTHENTICATED_TAG: u8 = 0;
@@ -70,21 +70,35 @@ impl Archive {
         number: u64,
         expected: Option<&ArchiveIdentity>,
     ) -> Result<Option<StoredIndex>> {
-        let index = self.objects.read_body(key)?.and_then(|body| self.decode_index(&body, number));
-        Ok(index.filter(|index| {
+        let Some(body) = self.objects.read_body(key)? else { return Ok(None) };
+        Ok(self.decode_index(key, &body, number)?.filter(|index| {
             expected.is_none_or(|it| number <= it.unauthenticated_count || index.has_id(it.id))
         }))
     }
 
-    fn decode_index(&self, body: &Bytes, number: u64) -> Option<StoredIndex> {
+    fn decode_index(&self, key: &str, body: &Bytes, number: u64) -> Result<Option<StoredIndex>> {
         let (identity, content) = match split_body(body) {
             // The comparison of a `blake3::Hash` takes constant time.
-            Some((mac, identity, content)) => (self.compute_mac(&identity, content) == mac.0)
-                .then_some((Some(identity), content))?,
+            Some((mac, identity, content)) if self.compute_mac(&identity, content) == mac.0 => {
+                (Some(identity), content)
+            }
+            Some(_) => return Ok(None),
             None => (None, &body[..]),
         };
-        let (header, _) = ChunkHeader::decode_prefix(content, number, &self.committee)?;
-        Some(StoredIndex { identity, header, content: body.slice_ref(content) })
+        // Both checks must use the same epoch.
+        let committee: &Committee = &self.committee;
+        match ChunkHeader::decode_prefix(content, number, committee) {
+            Some((header, _)) => {
+                Ok(Some(StoredIndex { identity, header, content: body.slice_ref(content) }))
+            }
+            // M1: the MAC proves that this node knew the chain before it lost its disk. If the index
+            // counted as lost, an adoption would drop its chunk, and a repair would replace it.
+            None if identity.is_some() && ChunkHeader::has_unknown_chain(content, committee) => {
+                let (key, epoch) = (key.to_owned(), committee.epoch());
+                Err(StorageError::ArchiveOfLaterEpoch { key, epoch })
+            }
+            None => Ok(None),
+        }
     }
 
     /// The body of the index of the encoded chunk `content`.

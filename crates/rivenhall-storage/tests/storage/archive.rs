@@ -1,5 +1,6 @@
 //! G3: readers and peers use the archive for what the log has deleted, whatever the archive suffers.
 
+mod epochs;
 mod outages;
 mod repairs;
 mod tampering;
