@@ -97,7 +97,7 @@ after every message had completed, but before its final records (*).
 | `send_before_sync` | 757; 1,148; 12,590 | 617; 957; 12,040 | 414 | 0.90 | 9.1 |
 | `second_path` | 3,452; 3,519; 11,470 | 3,641; 3,684; 20,030 | 439 | 0.91 | 13.9 |
 
-**The last subscriber was worse than at 5fc7d67 in all three runs.** Its machine lost 2.4, 1.7 and no cores in the steady phase, against 1.1 at
+**The last subscriber was worse than at 5fc7d67 in all three runs.** Its machine lost 2.4, 1.7 and no cores in the steady phase, against 0.8 at
 5fc7d67. The one without steal used only 0.6 cores, like the stalled disks of set 4. So the runs cannot rank the builds there, and show no gain.
 
 | Steady, defaults: p50 / p99 of 513 batches | Half | 90% | Last |
