@@ -89,6 +89,7 @@ Lost, old and empty disks (S1 to S7).
 Skipping deleted history (G5).
 
 - [added_node_deletes_outlines](added_node_deletes_outlines.md): no peer could attest a snapshot after a node was added
+- [handover_blocks_joiner](handover_blocks_joiner.md): an added node needed `--rejoin` after a sibling took over its chain
 - [liar_holds_snapshot](liar_holds_snapshot.md): a partly abandoned liar makes a snapshot wait (open)
 - [lost_base_blocks_recovery](lost_base_blocks_recovery.md)
 - [recovery_holds_stable_history](recovery_holds_stable_history.md): a replaced disk filled with stable history

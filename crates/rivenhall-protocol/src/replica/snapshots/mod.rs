@@ -26,7 +26,7 @@ use crate::state::DurableState;
 use crate::state::legacy::copies::CopySearch;
 use crate::types::ack::Ack;
 use crate::types::chain_vector::Position;
-use crate::types::ids::NodeId;
+use crate::types::ids::{Height, NodeId};
 use crate::types::maintenance::MaintenanceReport;
 use crate::types::output::{Outgoing, Output};
 use crate::types::query::Query;
@@ -253,7 +253,7 @@ impl Snapshots {
         self.target = committee.node_ids().map(|chain| tally.compute_known_height(chain)).collect();
         // M11: nobody has retained anything for a node that joins.
         self.selection.is_rejoining |= !committee.genesis().contains(state.node())
-            && self.target[state.node()].0 == 0
+            && has_only_handovers(self.target[state.node()], state)
             && !self.target.is_zero();
         let is_polling = is_lagging || self.is_release_lost || report.is_missing_shards;
         // After an outage, a disk loss or a skip, only offers can show what an absent node has released.
@@ -340,6 +340,14 @@ impl Snapshots {
             .or_else(|| self.failed_searches.first().map(create_repair));
         self.progressed_at = now;
     }
+}
+
+/// Whether this node has signed no batch of its chain up to `last_height`. A sibling may take over
+/// that chain before the node has caught up (O5).
+fn has_only_handovers(last_height: Height, state: &DurableState) -> bool {
+    let chain = state.own_chain();
+    let is_handover = |height| chain.get_pending(height).is_some_and(|it| it.header.is_handover());
+    last_height <= chain.certified_height() && (1..=last_height.0).map(Height).all(is_handover)
 }
 
 fn send_message(peer: NodeId, message: SnapshotMessage, outbox: &mut Outbox) {
