@@ -221,3 +221,18 @@ that the key existed. The archiver then asked for `--adopt-archive`, as [documen
 check does not expect that error. The upload had not succeeded, so by reasoning nothing was released or lost. The fault now requires an intact
 second copy. The archiver is right not to skip such a chunk: after a restore, it looks like one that the lost disk has released. The seed is not among the
 regressions, because later changes have altered its run, and it already passed before this correction.
+
+## With changes of members
+
+A quarter of the seeds add, promote, remove and seal nodes. At 71e25a9, 4 of the 1,000 seeds of CI and 11 of the next 1,400 failed. Three defects
+of the product and one of a check were then fixed. At 394b492, the seeds of CI pass, and 1,993 of the 2,000 from 700000:
+
+| Seeds at 394b492 | Failure |
+|---|---|
+| 701367, 701455 | **G5:** a node releases a batch without its dependency. In the first, that is on the chain of an added node. Not diagnosed. |
+| 700391, 701963, 1971 | A producer has no outcome 600 s after the last fault. In 1971 a chain has evidence, and a token never arrives. Not diagnosed. |
+| 1399 | A learner that has never started is promoted while a voter recovers. Two of five voters then recover, and no node enters the epoch. |
+| 700560, 701185, 701965 | No end within 45 s of wall-clock time |
+
+Five random runs on real processes at 9cb8c33 each reached epoch 14 with four added nodes, and had 24 lost disks in all. Their checker reported nothing,
+where a node had [learned no epoch](checks-of-tokens-and-epochs.md) in two of five runs before.
