@@ -7,4 +7,4 @@ had a snapshot, and a sibling took over its chain (O5). After a restart, it foun
 
 **Fix.** The permission also holds while every batch of the chain is a certified, undelivered handover. A node that has opened its chain still lacks it.
 
-**Test.** Only the seed. There is no directed test.
+**Test.** `m11_added_node_skips_after_a_handover_of_its_empty_chain`. No test covers a node that has opened its chain.

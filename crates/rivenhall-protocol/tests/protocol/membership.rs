@@ -95,6 +95,53 @@ fn m11_learner_delivers_and_publishes_only_after_its_promotion() {
     }
 }
 
+/// Restarts node 4 on an empty disk, while its peers offer a snapshot above batch 1 of chain 1, which
+/// it has not released and cannot fetch. Returns whether it requests that snapshot.
+fn is_unreleased_snapshot_requested(mut cluster: Cluster) -> bool {
+    assert_eq!(cluster.nodes[0].get_member(4).delivered_height, Height(1));
+    let floor = Position::from([0, 1, 0, 0, 0].map(Height));
+    let offer = SnapshotMessage::Offer(SnapshotOffer {
+        deleted: floor.clone(),
+        is_missing_shards: false,
+        released: Position::zeroed(5),
+        release_proof: None,
+        stable: floor.clone(),
+        released_by_all: Position::zeroed(5),
+        floor,
+    });
+    let offer = PeerMessage::Snapshot(offer.into());
+    cluster.nodes[4].restore_disk(0, true);
+    (0..4).for_each(|index| cluster.nodes[index].replica.handle_connected(NodeId(4)));
+    let mut is_requested = false;
+    for _ in 0..8 {
+        cluster.run_with_network(SECOND, |_, destination, message| {
+            let is_dropped = match message {
+                PeerMessage::Batch(batch) => batch.header().sender == NodeId(1),
+                PeerMessage::RangeResponse(_) => true,
+                PeerMessage::Snapshot(message) => {
+                    is_requested |= matches!(**message, SnapshotMessage::Request { .. });
+                    return None;
+                }
+                _ => false,
+            };
+            (!is_dropped || destination != 4).then_some(MILLISECOND)
+        });
+        (0..4).for_each(|peer| cluster.nodes[4].handle_frame(peer, &offer));
+    }
+    is_requested
+}
+
+#[test]
+fn m11_added_node_skips_after_a_handover_of_its_empty_chain() {
+    let mut cluster = start_current_cluster(&create_governed_fixture(4, 1));
+    join_cluster(&mut cluster, 0, &[]);
+    publish_number(&mut cluster, 1, 1, &[4]);
+    apply_change(&mut cluster, change_roles(&[4], &[]), &[4]);
+    // O5: the opening of node 4 is overdue.
+    run_among(&mut cluster, &[4]);
+    assert!(is_unreleased_snapshot_requested(cluster));
+}
+
 #[test]
 fn m11_acks_of_learners_complete_no_quorum() {
     let mut cluster = start_current_cluster(&create_governed_fixture(4, 1));
