@@ -229,7 +229,7 @@ of the product and one of a check were then fixed. At 394b492, the seeds of CI p
 
 | Seeds at 394b492 | Failure |
 |---|---|
-| 701367, 701455 | **G5:** a node releases a batch without its dependency. In the first, that is on the chain of an added node. Not diagnosed. |
+| 701367, 701455 | **G5:** a node releases a batch without its dependency. In the first, a node that is still in epoch 0 has delivered batches of epoch 4, and `clip_position` cuts the added chain off the release in its final ack. Not fixed: keeping the earlier release may make its peers hold data until it enters an epoch. |
 | 700391, 701963, 1971 | A producer has no outcome 600 s after the last fault. In 1971 a chain has evidence, and a token never arrives. Not diagnosed. |
 | 1399 | A learner that has never started is promoted while a voter recovers. Two of five voters then recover, and no node enters the epoch. |
 | 700560, 701185, 701965 | No end within 45 s of wall-clock time |
