@@ -1,5 +1,6 @@
 """The three outcomes, retries and certificates."""
 
+import os
 import pickle
 import random
 import signal
@@ -103,6 +104,8 @@ def test_unknown_message_is_delivered_once_after_a_retry(private_cluster: LocalC
     producer = client.create_producer("payments", timeout=5)
     producer.publish("orders", b"first").wait()
     private_cluster.processes[0].send_signal(signal.SIGSTOP)
+    # The node's other threads keep running until one of them has handled the signal.
+    os.waitid(os.P_PID, private_cluster.processes[0].pid, os.WSTOPPED)
     with pytest.raises(rivenhall.UnknownOutcomeError) as caught:
         producer.publish("orders", b"second").wait()
     assert (caught.value.code, caught.value.expected_sequence) == ("TIMEOUT", 2)
