@@ -33,6 +33,7 @@ mod repair;
 mod retention;
 mod sending;
 mod sessions;
+mod slow_links;
 mod stalled_disk;
 mod takeovers;
 mod throttling;

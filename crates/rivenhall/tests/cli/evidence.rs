@@ -85,9 +85,18 @@ async fn second_content_under_one_number_is_not_acked_and_is_no_equivocation() {
     for node in HONEST_NODES {
         // The liar's batch with "pay 101" has arrived.
         workspace.wait_until_status(node, |it| it["members"][3]["stored_height"] == 1).await;
-        let messages = workspace.read_messages(node, "", 1).await;
-        let fields = ["producer", "producer_sequence", "payload"].map(|key| &messages[0][key]);
-        assert_eq!(json!(fields), json!(["payments", 1, "pay 100"]));
+    }
+    // The acks of this message are signed after that arrival.
+    workspace
+        .publish("node-2", "--producer payments --first-sequence 2", "pay 200")
+        .await
+        .expect_success();
+    for node in HONEST_NODES {
+        let messages = workspace.read_messages(node, "", 2).await;
+        for (message, number) in messages.iter().zip(1..) {
+            let fields = ["producer", "producer_sequence", "payload"].map(|key| &message[key]);
+            assert_eq!(json!(fields), json!(["payments", number, format!("pay {number}00")]));
+        }
         workspace.wait_until_status(node, |it| it["members"][3]["acked_height"] == 0).await;
         export_evidence(&workspace, node, 2).await.expect_failure(FAILED, &["no evidence"]);
     }
