@@ -1,7 +1,9 @@
 """Real nodes on the loopback interface, for an application's integration tests."""
 
 import json
+import os
 import random
+import signal
 import socket
 import subprocess
 import time
@@ -9,7 +11,7 @@ from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from os import PathLike
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 from ._sync import Client
 from .errors import UnavailableError
@@ -99,6 +101,12 @@ class LocalCluster:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+
+def pause_process(process: subprocess.Popen[Any]) -> None:
+    """Sends SIGSTOP, and waits until all threads have stopped. SIGCONT resumes the process."""
+    process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, process.pid, os.WSTOPPED)
 
 
 def _reserve_ports(port_count: int) -> tuple[int, ExitStack]:

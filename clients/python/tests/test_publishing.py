@@ -1,6 +1,5 @@
 """The three outcomes, retries and certificates."""
 
-import os
 import pickle
 import random
 import signal
@@ -10,7 +9,7 @@ from pathlib import Path
 import pytest
 import rivenhall
 from rivenhall import Certificate, Client, MessageId, Requirement
-from rivenhall.testing import LocalCluster
+from rivenhall.testing import LocalCluster, pause_process
 
 
 def test_other_firm_receives_every_field(cluster: LocalCluster, client: Client, name: str) -> None:
@@ -103,9 +102,7 @@ def test_unknown_message_is_delivered_once_after_a_retry(private_cluster: LocalC
     client = Client.connect(private_cluster.get_profile("node-0"))
     producer = client.create_producer("payments", timeout=5)
     producer.publish("orders", b"first").wait()
-    private_cluster.processes[0].send_signal(signal.SIGSTOP)
-    # The node's other threads keep running until one of them has handled the signal.
-    os.waitid(os.P_PID, private_cluster.processes[0].pid, os.WSTOPPED)
+    pause_process(private_cluster.processes[0])
     with pytest.raises(rivenhall.UnknownOutcomeError) as caught:
         producer.publish("orders", b"second").wait()
     assert (caught.value.code, caught.value.expected_sequence) == ("TIMEOUT", 2)

@@ -18,7 +18,7 @@ from deployment import (
 from ledger.cli import FENCED_EXIT_STATUS
 from ledger.effects import apply_messages
 from rivenhall import Client
-from rivenhall.testing import LocalCluster
+from rivenhall.testing import LocalCluster, pause_process
 
 
 def test_commands_of_the_guide(firm: Firm) -> None:
@@ -51,7 +51,7 @@ def test_second_consumer_fences_a_paused_one(firm: Firm) -> None:
     old_consumer = firm.start_service("consume")
     firm.run_command("limit", "fx", "1")
     firm.wait_for_condition("count(*) = 1 FROM instructions")
-    old_consumer.send_signal(signal.SIGSTOP)
+    pause_process(old_consumer)
     firm.run_command("limit", "fx", "2")
     firm.start_service("consume")
     firm.wait_for_condition("count(*) = 2 FROM instructions")

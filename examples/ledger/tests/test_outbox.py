@@ -6,6 +6,7 @@ import subprocess
 import psycopg
 from deployment import Firm
 from ledger import outbox
+from rivenhall.testing import pause_process
 
 
 def test_rollback_undoes_a_limit_change_that_opened_the_transaction(firm: Firm) -> None:
@@ -28,7 +29,7 @@ def test_lagging_publisher_keeps_the_numbers_of_a_pruned_outbox(firm: Firm) -> N
     standby = firm.start_service("publish payments")
     firm.run_command("order", "fx", "firm-1", "1")
     firm.wait_for_condition("count(*) = count(message_id) FROM outbox")
-    standby.send_signal(signal.SIGSTOP)
+    pause_process(standby)
     firm.run_services(3, "order fx firm-1 100")
     firm.query_rows("DELETE FROM outbox WHERE message_id IS NOT NULL RETURNING true")
     for amount in ("100", "7"):

@@ -15,7 +15,7 @@ from ledger.cli import FENCED_EXIT_STATUS
 from ledger.database import LedgerError
 from ledger.questions import Answer
 from rivenhall import Client, UnavailableError
-from rivenhall.testing import LocalCluster
+from rivenhall.testing import LocalCluster, pause_process
 
 LIMIT_KEYS = ["firm-0/risk/1"]
 FIRST_ORDER_KEY, SECOND_ORDER_KEY = "firm-0/payments/1", "firm-0/payments/2"
@@ -250,7 +250,7 @@ def test_consumer_from_before_a_restore_is_fenced(firm: Firm, tmp_path: Path) ->
     firm.server.save_backup(tmp_path / "backup")
     old_consumer = firm.start_service("consume")
     firm.wait_for_condition("epoch <> 0 FROM consumer_state")
-    old_consumer.send_signal(signal.SIGSTOP)
+    pause_process(old_consumer)
     firm.server.load_backup(tmp_path / "backup")
     firm.start_service("consume")
     firm.wait_for_condition("epoch <> 0 FROM consumer_state")
