@@ -60,7 +60,7 @@ machines were now the best 8 of 10 per region, so the two series do not isolate 
 | Direct | 19,450 | | |
 | Direct, 512 MiB batch cache | 33,250 | 1,179 | |
 
-`scripts/stage_latency.py` splits the time up to the last node's delivery, from logs written with
+`scripts/stage_latency.py` (at 73f6dfe; the report of the testbed has replaced it) splits the time up to the last node's delivery, from logs written with
 `RUST_LOG=info,stage=trace`. It excludes the subscriber. Cells are p50 / p99 in ms, for the first and third run.
 
 | Stage | Buffered | Direct |
