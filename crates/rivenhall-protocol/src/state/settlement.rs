@@ -82,10 +82,10 @@ impl DurableState {
         self.unsettled.get(&chain).is_some_and(|it| !it.is_overridden)
     }
 
-    pub(crate) fn get_signer_status(&self, lag_ms: u16) -> SignerStatus {
+    pub(crate) fn get_signer_status(&self) -> SignerStatus {
         SignerStatus {
             unsettled_chains: self.list_unsettled_chains().collect(),
-            lag_ms,
+            lag_ms: 0,
             vote: self.governance.get_vote(),
         }
     }

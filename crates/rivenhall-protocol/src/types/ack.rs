@@ -139,10 +139,9 @@ impl Ack {
     }
 
     /// Checks that every vector has one entry per chain of its epoch.
-    pub(crate) fn validate(&self, committee: &Committee) -> Result<(), PeerFault> {
-        let committee = self.statement.validate(committee)?;
-        self.tips.validate(committee)?;
-        self.progress.validate(committee)
+    pub(crate) fn validate(&self, latest: &Committee) -> Result<(), PeerFault> {
+        self.tips.validate(self.statement.validate(latest)?)?;
+        self.progress.validate(&self.statement, latest)
     }
 
     /// Checks everything but the signature.
@@ -223,9 +222,9 @@ pub struct ReleaseProof {
 }
 
 impl ReleaseProof {
-    pub(crate) fn verify(&self, committee: &Committee) -> Result<(), PeerFault> {
-        let committee = self.statement.validate(committee)?;
-        self.progress.validate(committee)?;
+    pub(crate) fn verify(&self, latest: &Committee) -> Result<(), PeerFault> {
+        let committee = self.statement.validate(latest)?;
+        self.progress.validate(&self.statement, latest)?;
         let fault = PeerFault::Ack("progress differs from the signed digest");
         ensure(self.statement.has_signed_progress(&self.progress), fault)?;
         self.statement.verify_signature(committee)

@@ -8,6 +8,7 @@ use crate::crypto::signed::MAX_HASHED_BYTES;
 use crate::crypto::{Digest, Domain};
 use crate::membership::committee::Committee;
 use crate::membership::succession::Vote;
+use crate::types::ack::AckStatement;
 use crate::types::chain_vector::Position;
 use crate::types::error::{PeerFault, ensure};
 use crate::types::ids::NodeId;
@@ -35,7 +36,7 @@ impl SignerStatus {
     }
 }
 
-/// The vectors have one height per chain.
+/// The vectors have one height per chain of the ack's epoch. In a final ack, those of later epochs may follow.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
     pub delivered: Position,
@@ -63,10 +64,19 @@ impl Progress {
         Domain::PROGRESS_HEIGHTS.hash(&bytes)
     }
 
-    pub(crate) fn validate(&self, committee: &Committee) -> Result<(), PeerFault> {
-        let is_complete =
-            [self.delivered.chain_count(), self.released.chain_count()] == [committee.size(); 2];
+    /// `statement` must be valid for `latest`.
+    pub(crate) fn validate(
+        &self,
+        statement: &AckStatement,
+        latest: &Committee,
+    ) -> Result<(), PeerFault> {
+        let committee = latest.resolve_epoch(statement.epoch)?;
+        let chain_count = self.delivered.chain_count();
+        let is_extended = statement.is_final && chain_count > committee.size();
+        let is_complete = (chain_count == committee.size() || is_extended)
+            && self.released.chain_count() == chain_count;
         ensure(is_complete, PeerFault::Ack("expected one entry per node"))?;
+        latest.check_chain_count(chain_count)?;
         let chains = &self.status.unsettled_chains;
         let is_sorted = chains.is_sorted_by(|earlier, later| earlier < later);
         ensure(is_sorted, PeerFault::Ack("unsettled chains are not sorted"))?;

@@ -38,7 +38,7 @@ struct CompactHeights {
 
 impl CompactHeights {
     fn new(tips: &[Tip], Progress { delivered, released, .. }: &Progress) -> Self {
-        let (mut gaps, mut large_gaps) = (vec![0; tips.len()], Vec::new());
+        let (mut gaps, mut large_gaps) = (vec![0; delivered.chain_count()], Vec::new());
         let mut encode_gap = |high: Height, low: Height| {
             let gap = high.0.wrapping_sub(low.0);
             if gap >= LARGE_GAP.into() {
@@ -47,8 +47,9 @@ impl CompactHeights {
             gap.min(LARGE_GAP.into()) as u8
         };
         let heights = delivered.values().zip(released.values());
-        for ((byte, tip), (delivered, released)) in gaps.iter_mut().zip(tips).zip(heights) {
-            *byte = encode_gap(tip.height, delivered) << 4 | encode_gap(delivered, released);
+        for (index, (byte, (delivered, released))) in gaps.iter_mut().zip(heights).enumerate() {
+            *byte = encode_gap(get_tip_height(tips, index), delivered) << 4
+                | encode_gap(delivered, released);
         }
         Self { gaps, large_gaps }
     }
@@ -56,7 +57,7 @@ impl CompactHeights {
     fn expand_progress(self, tips: &[Tip], status: SignerStatus) -> Result<Progress, PeerFault> {
         let count_large =
             |byte: &u8| u32::from(byte >> 4 == LARGE_GAP) + u32::from(byte & 0xf == LARGE_GAP);
-        let is_complete = self.gaps.len() == tips.len()
+        let is_complete = (tips.len()..=Committee::MAX_SIZE).contains(&self.gaps.len())
             && self.gaps.iter().map(count_large).sum::<u32>() as usize == self.large_gaps.len();
         ensure(is_complete, PeerFault::Ack("expected two height differences per node"))?;
         let mut large_gaps = self.large_gaps.into_iter();
@@ -64,14 +65,19 @@ impl CompactHeights {
             let large_gap = (nibble == LARGE_GAP).then(|| large_gaps.next()).flatten();
             Height(high.0.wrapping_sub(large_gap.unwrap_or(nibble.into())))
         };
-        let [mut delivered, mut released] = [(); 2].map(|()| vec![Height(0); tips.len()]);
+        let [mut delivered, mut released] = [(); 2].map(|()| vec![Height(0); self.gaps.len()]);
         let heights = delivered.iter_mut().zip(&mut released);
-        for ((byte, tip), (delivered, released)) in self.gaps.iter().zip(tips).zip(heights) {
-            *delivered = subtract_gap(tip.height, byte >> 4);
+        for (index, (byte, (delivered, released))) in self.gaps.iter().zip(heights).enumerate() {
+            *delivered = subtract_gap(get_tip_height(tips, index), byte >> 4);
             *released = subtract_gap(*delivered, byte & 0xf);
         }
         Ok(Progress { delivered: delivered.into(), released: released.into(), status })
     }
+}
+
+/// A final ack has no tip on the chains of later epochs.
+fn get_tip_height(tips: &[Tip], index: usize) -> Height {
+    tips.get(index).map_or(Height(0), |tip| tip.height)
 }
 
 /// The sender's end of an ordered, lossless stream of acks.

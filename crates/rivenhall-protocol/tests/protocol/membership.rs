@@ -214,6 +214,30 @@ fn m6_node_that_was_absent_follows_the_replacement_of_its_peers() {
 }
 
 #[test]
+fn g5_release_in_a_final_ack_includes_the_chains_of_later_epochs() {
+    let genesis = create_governed_fixture(4, 1);
+    let (admission, joined) = genesis.decide_change(add_learner(4, 4, &genesis.committee));
+    let (promotion, latest) = joined.decide_change(change_roles(&[4], &[]));
+    let mut node = Node::new(&genesis, 0);
+    [admission, promotion].iter().for_each(|succession| node.receive_frame(1, succession));
+    let dependency = [latest.create_chain(4, 1, "a").remove(0)];
+    let dependent = [latest.draft_first(1).set_dependency(4, 1).sign()];
+    for batches in [&dependency, &dependent] {
+        node.receive_batches(batches);
+        node.receive_frame(1, &latest.sign_certificate(batches, 1..5));
+    }
+    node.run_for(SECOND);
+    let ack = Ack::clone(node.list_sent_acks().last().unwrap());
+    assert_eq!((ack.statement.epoch, ack.statement.is_final), (0, true));
+    assert_eq!(ack.progress.released, Position::from([0, 1, 0, 0, 1].map(Height)));
+
+    let compact = AckEncoder::new(&latest.committee).encode_ack(&ack).metadata;
+    assert_eq!(AckDecoder::new(&genesis.committee).decode_ack(&compact), Ok(ack.clone()));
+    let results = [&genesis, &latest].map(|fixture| ack.decode_frame(fixture).map(drop));
+    assert_eq!(results, [Err(PeerFault::UnknownNode(NodeId(4))), Ok(())]);
+}
+
+#[test]
 fn g4_removed_node_and_learner_hold_no_retention() {
     let mut cluster = start_current_cluster(&create_governed_fixture(5, 1));
     apply_change(

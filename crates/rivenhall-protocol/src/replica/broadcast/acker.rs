@@ -10,7 +10,8 @@ use crate::replica::outbox::{Outbox, OwnMessage};
 use crate::state::DurableState;
 use crate::state::record::Record;
 use crate::types::ack::{Ack, VerifiedAck};
-use crate::types::chain_vector::Position;
+use crate::types::ack_tips::AckTips;
+use crate::types::incarnation::IncarnationView;
 use crate::types::progress::Progress;
 
 /// An ack that only reports releases is on no message's critical path, so it is deferred by this
@@ -57,24 +58,13 @@ impl Acker {
             |chain, header| tally.has_honest_ack(chain, header),
             &mut outbox.counters,
         );
-        let newest = tally.get_newest_ack(state.node()).filter(|_| !has_moved);
-        let newest = newest.filter(|ack| {
-            state.list_tip_entries().eq(ack.tips.iter())
-                && ack.statement.incarnations == state.get_incarnation_view()
-                && (ack.statement.epoch, ack.statement.is_final)
-                    == (state.entered_committee().epoch(), is_final)
-                && ack.progress.status.vote == state.governance().get_vote()
-        });
-        let report = newest.filter(|ack| {
-            state
-                .delivered_heights()
-                .zip(ack.progress.delivered.values())
-                .all(|(own, acked)| own == acked)
-        });
-        let current = report.filter(|ack| {
-            ack.progress.status == state.get_signer_status(ack.progress.status.lag_ms)
-                && ack.progress.released == clip_position(state.released_heights(), state)
-        });
+        let mut content = AckContent::new(state);
+        let newest = tally.get_newest_ack(state.node());
+        let newest = newest.filter(|ack| !has_moved && content.has_same_votes(ack));
+        let report = newest.filter(|ack| ack.progress.delivered == content.progress.delivered);
+        // C2: a new lag alone is no reason to sign.
+        content.progress.status.lag_ms = report.map_or(0, |ack| ack.progress.status.lag_ms);
+        let current = report.filter(|ack| *ack.progress == content.progress);
         self.timeout = match (newest, report, current) {
             (None, _, _) => *self.extended_at.insert(now),
             // B9: clients wait for the report. It does not make the next vote wait.
@@ -83,34 +73,59 @@ impl Acker {
             (_, _, Some(_)) => self.sent_at + REPEAT_INTERVAL,
         };
         if now >= self.timeout {
-            let lag_ms = pacer.throttle.get_reported_lag_ms();
+            content.progress.status.lag_ms = pacer.throttle.get_reported_lag_ms();
             let repeated = current.cloned().map(OwnMessage::RepeatedAck);
             let message = repeated
-                .unwrap_or_else(|| OwnMessage::Ack(sign_ack(lag_ms, key, tally, state, outbox)));
+                .unwrap_or_else(|| OwnMessage::Ack(sign_ack(content, key, tally, state, outbox)));
             outbox.push_own_message(message);
             (self.sent_at, self.timeout) = (now, now + REPEAT_INTERVAL);
         }
     }
 }
 
-/// A final ack omits the chains that a later epoch has added.
-fn clip_position(position: &Position, state: &DurableState) -> Position {
-    position.padded_values().take(state.entered_committee().size()).collect()
+/// What an ack of this node would state now, without a lag.
+struct AckContent {
+    epoch: u64,
+    is_final: bool,
+    incarnations: IncarnationView,
+    tips: AckTips,
+    progress: Progress,
+}
+
+impl AckContent {
+    fn new(state: &DurableState) -> Self {
+        let committee = state.entered_committee();
+        // G5: a release must be causally closed, so a final ack includes the chains of later epochs. It
+        // omits the empty ones, so that a peer without the succession can still verify it.
+        let last_index = state.delivered_position().as_slice().iter().rposition(|it| it.0 > 0);
+        let chain_count = last_index.map_or(0, |index| index + 1).max(committee.size());
+        let [delivered, released] = [state.delivered_position(), state.released_heights()]
+            .map(|position| position.padded_values().take(chain_count).collect());
+        Self {
+            epoch: committee.epoch(),
+            is_final: state.has_epoch_ended(),
+            incarnations: state.get_incarnation_view(),
+            tips: state.list_tip_entries().collect(),
+            progress: Progress { delivered, released, status: state.get_signer_status() },
+        }
+    }
+
+    fn has_same_votes(&self, ack: &Ack) -> bool {
+        ack.tips == self.tips
+            && ack.statement.incarnations == self.incarnations
+            && (ack.statement.epoch, ack.statement.is_final) == (self.epoch, self.is_final)
+            && ack.progress.status.vote == self.progress.status.vote
+    }
 }
 
 fn sign_ack(
-    lag_ms: u16,
+    AckContent { epoch, is_final, incarnations, tips, progress }: AckContent,
     key: &SigningKey,
     tally: &mut Tally,
     state: &mut DurableState,
     outbox: &mut Outbox,
 ) -> Arc<VerifiedAck> {
-    let tips = state.list_tip_entries().collect();
-    let (counter, incarnations) = (state.ack_counter() + 1, state.get_incarnation_view());
-    let [delivered, released] =
-        [state.delivered_position(), state.released_heights()].map(|it| clip_position(it, state));
-    let progress = Progress { delivered, released, status: state.get_signer_status(lag_ms) };
-    let epoch = (state.entered_committee(), state.has_epoch_ended());
+    let (epoch, counter) = ((state.get_committee(epoch), is_final), state.ack_counter() + 1);
     let ack = Ack::sign_in_epoch(epoch, state.node(), counter, incarnations, (tips, progress), key);
     let ack = Arc::new(VerifiedAck(ack));
     let index = outbox.append_record(state, Record::Ack(Arc::clone(&ack)));
