@@ -51,9 +51,13 @@ impl Run {
     }
 
     fn spawn_host(&self, index: usize) -> Child {
+        self.spawn_host_with(index, "")
+    }
+
+    fn spawn_host_with(&self, index: usize, options: &str) -> Child {
         self.spawn_command(&format!(
             "host run --index {index} --start-time {} --data-directory data/{index} \
-             --output-directory output/{index}",
+             --output-directory output/{index}{options}",
             self.start_time
         ))
     }
@@ -121,6 +125,14 @@ fn lost_host_counts_as_a_crashed_node_with_or_without_its_record() {
         assert_eq!(report["lost_hosts"], serde_json::json!([3]));
         assert!(report["completion_max_ms"].is_f64(), "{report}");
     }
+}
+
+#[test]
+fn run_without_a_quorum_ends_at_the_time_limit_with_final_records() {
+    let mut run = Run::start(&format!("--hosts {HOSTS}"), 0, "drain_timeout = '1h'");
+    run.hosts = (0..2).map(|index| run.spawn_host_with(index, " --time-limit 2")).collect();
+    let errors = run.merge_records()["errors"].to_string();
+    assert!(errors.contains("host 1: drain_timeout or --time-limit expired"), "{errors}");
 }
 
 #[test]

@@ -9,6 +9,12 @@ use tracing::Level;
 /// Odd, so that the sample visits every stripe.
 const HEIGHT_STRIDE: u64 = 257;
 
+/// How far `height` is above the last sampled one. The chains of a large committee grow slowly and
+/// at the same rate, so each has its own phase.
+fn compute_sample_offset(chain: usize, height: u64) -> u64 {
+    (height + chain as u64) % HEIGHT_STRIDE
+}
+
 pub(super) struct StageTrace {
     node: NodeId,
     /// Per chain, the highest sampled height that this node has acked.
@@ -42,7 +48,8 @@ impl StageTrace {
                 }
                 Record::Ack(ack) if ack.signer() == self.node => {
                     for (chain, tip) in ack.tips.iter_tips().enumerate() {
-                        let height = tip.height.0 - tip.height.0 % HEIGHT_STRIDE;
+                        let height =
+                            tip.height.0.saturating_sub(compute_sample_offset(chain, tip.height.0));
                         if std::mem::replace(&mut self.acked_heights[chain], height) < height {
                             steps.push(("acked", chain, height));
                         }
@@ -50,7 +57,9 @@ impl StageTrace {
                 }
                 Record::Delivery(it) => {
                     steps.push(("delivered", it.chain.index(), it.height.0));
-                    if it.height.0.is_multiple_of(HEIGHT_STRIDE) && it.message_count > 0 {
+                    if compute_sample_offset(it.chain.index(), it.height.0) == 0
+                        && it.message_count > 0
+                    {
                         let first = MessageId { sender: it.chain, sequence: it.first_sequence };
                         self.unconfirmed.push((first, it.height.0));
                     }
@@ -67,7 +76,7 @@ impl StageTrace {
                 _ => {}
             }
         }
-        steps.retain(|&(_, _, height)| height.is_multiple_of(HEIGHT_STRIDE));
+        steps.retain(|&(_, chain, height)| compute_sample_offset(chain, height) == 0);
         SampledSteps { steps, started_at: Instant::now() }
     }
 }

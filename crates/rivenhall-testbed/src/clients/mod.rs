@@ -144,11 +144,15 @@ impl Clients {
     }
 
     /// Returns once every publisher here has all its receipts, and every subscriber here has the
-    /// last message of every publisher of the run, or else when `drain_timeout` expires.
-    pub(crate) async fn wait_until_drained(&self, clock: Clock) -> Result<(), Backlog> {
+    /// last message of every publisher of the run, or else when `drain_timeout` expires or at `end_time`.
+    pub(crate) async fn wait_until_drained(
+        &self,
+        clock: Clock,
+        end_time: Duration,
+    ) -> Result<(), Backlog> {
         let scenario = &self.workload.scenario;
         let checked_publishers = self.workload.list_checked_publishers();
-        clock.wait_until(scenario.load.get_duration()).await;
+        clock.wait_until(scenario.load.get_duration().min(end_time)).await;
         loop {
             sleep(DRAIN_POLL_INTERVAL).await;
             let (mut backlog, mut drain_start) =
@@ -170,7 +174,7 @@ impl Clients {
             if backlog.publishers.is_empty() {
                 return Ok(());
             }
-            if clock.now() >= drain_start + scenario.drain_timeout {
+            if clock.now() >= end_time.min(drain_start + scenario.drain_timeout) {
                 return Err(backlog);
             }
         }

@@ -75,9 +75,13 @@ impl Cluster {
         })
     }
 
-    pub(crate) async fn wait_until_ready(&mut self, scenario: &Scenario) -> Result<()> {
+    pub(crate) async fn wait_until_ready(
+        &mut self,
+        scenario: &Scenario,
+        timeout: Duration,
+    ) -> Result<()> {
         let nodes = self.nodes.iter_mut().filter(|node| scenario.is_honest(node.index));
-        join_nodes(nodes.map(|node| (node.index, node.wait_until_ready()))).await
+        join_nodes(nodes.map(|node| (node.index, node.wait_until_ready(timeout)))).await
     }
 
     pub(crate) fn get_monitor(&self) -> ClusterMonitor {

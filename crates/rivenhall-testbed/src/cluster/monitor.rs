@@ -37,9 +37,9 @@ pub(crate) struct NodeRecord {
     /// The same for the messages that the node had delivered.
     pub delivered_counts: Vec<(f64, f64)>,
     /// The same for the CPU seconds of the threads of each name.
-    pub thread_times: BTreeMap<String, Vec<(f64, f64)>>,
+    pub thread_times: BTreeMap<String, Vec<(f32, f32)>>,
     /// The same for the seconds in which threads waited for a core.
-    pub runnable_times: Vec<(f64, f64)>,
+    pub runnable_times: Vec<(f32, f32)>,
     /// From the node's log, after the run.
     #[serde(skip)]
     pub stage_events: Vec<StageEvent>,
@@ -131,9 +131,9 @@ impl NodeMonitor {
                 usage.cpu_seconds - previous.cpu_seconds;
             runnable_seconds += usage.runnable_seconds - previous.runnable_seconds;
         }
-        let add_reading = |readings: &mut Vec<(f64, f64)>, increase: f64| {
+        let add_reading = |readings: &mut Vec<(f32, f32)>, increase: f64| {
             let total = readings.last().map_or(0.0, |&(_, total)| total);
-            readings.push((now.as_secs_f64(), total + increase));
+            readings.push((now.as_secs_f32(), total + increase as f32));
         };
         for (name, increase) in cpu_seconds {
             add_reading(self.record.thread_times.entry(name.to_owned()).or_default(), increase);

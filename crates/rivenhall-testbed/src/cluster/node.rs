@@ -18,9 +18,6 @@ use crate::{
     scenario::{FaultAction, Scenario},
 };
 
-/// Generous, since 64 nodes that share 2 cores need about 2,000 TLS handshakes to start.
-const START_TIMEOUT: Duration = Duration::from_secs(120);
-
 pub(super) struct SupervisedNode {
     pub index: usize,
     pub command: NodeCommand,
@@ -49,8 +46,8 @@ impl SupervisedNode {
         Ok(Self { index, command, monitor, disk, process, is_starting: true })
     }
 
-    pub(super) async fn wait_until_ready(&mut self) -> Result<()> {
-        self.process.wait_until_ready(START_TIMEOUT).await?;
+    pub(super) async fn wait_until_ready(&mut self, timeout: Duration) -> Result<()> {
+        self.process.wait_until_ready(timeout).await?;
         self.is_starting = false;
         Ok(())
     }

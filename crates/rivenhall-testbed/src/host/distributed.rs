@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use futures::FutureExt;
 use rivenhall_node::provision::ClusterLayout;
 use tokio::time::{sleep, sleep_until};
 
@@ -37,6 +38,9 @@ pub struct HostOptions {
     /// Where this machine's record and the nodes' logs go
     #[arg(long, value_name = "DIR")]
     output_directory: PathBuf,
+    /// Stop and write the final record this long after the start time, even if the run has not drained
+    #[arg(long, value_name = "SECONDS")]
+    time_limit: Option<u32>,
     #[command(flatten)]
     binary: BinaryOption,
 }
@@ -65,7 +69,7 @@ pub async fn run_host(options: &HostOptions) -> Result<()> {
         let ready_deadline = clock.get_origin() - READY_MARGIN;
         let (host, offset_us) = tokio::try_join!(
             Host::start(setup, record, Some(ready_deadline)),
-            peers.synchronize_clock()
+            peers.synchronize_clock().map(Ok)
         )?;
         host.recorder.record.lock().clock_offset_us = offset_us;
         clock = clock.add_offset(offset_us);
@@ -81,8 +85,9 @@ pub async fn run_host(options: &HostOptions) -> Result<()> {
         // Only the fault schedule shares this thread, and a cancelled write cannot replace a later one.
         recorder.create_record(clock.now(), false).save(&record_path)?;
     };
-    let mut record =
-        host.run(clock, start_time, save_records, peers.wait_until_drained(drain_timeout)).await;
+    let end_time = options.time_limit.map_or(Duration::MAX, |it| Duration::from_secs(it.into()));
+    let wait_for_others = peers.wait_until_drained(drain_timeout);
+    let mut record = host.run(clock, start_time..end_time, save_records, wait_for_others).await;
     record.clock_error_us = peers.get_clock_error_us();
     record.save(&record_path)?;
     match record.describe_error() {

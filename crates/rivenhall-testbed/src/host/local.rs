@@ -78,7 +78,8 @@ pub async fn run_scenario(options: &RunOptions) -> Result<Report> {
     };
     let host = Host::start(setup, HostRecord::default(), None).await?;
     let (clock, load_start) = (Clock::start(), SystemTime::now());
-    let mut record = host.run(clock, Duration::ZERO, async |_| Ok(()), future::ready(())).await;
+    let mut record =
+        host.run(clock, Duration::ZERO..Duration::MAX, async |_| Ok(()), future::ready(())).await;
     record.load_stage_events(&layout, load_start);
     Ok(Report::new(&workload, &[record], &[]))
 }

@@ -7,17 +7,16 @@ mod loss;
 mod peers;
 mod record;
 
-use std::{mem, path::PathBuf, sync::Arc, time::Duration};
+use std::{mem, ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use rivenhall_node::provision::ClusterLayout;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     task::JoinSet,
-    time::{Instant, sleep_until},
+    time::{Instant, timeout, timeout_at},
 };
 
 pub(crate) use self::record::{HostRecord, HostSample};
@@ -36,6 +35,8 @@ use crate::{
 
 /// Per client: its connections before and after a failover, and a share of the nodes' pipes.
 const FILE_DESCRIPTORS_PER_CLIENT: u64 = 4;
+/// Generous, since 64 nodes that share 2 cores need about 2,000 TLS handshakes to start.
+const START_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long subscribers keep reading after their last expected message, to record a trailing
 /// duplicate. It exceeds one delivery across the most distant regions.
 const LINGER_TIME: Duration = Duration::from_millis(500);
@@ -94,12 +95,16 @@ impl Host {
         let is_first_start = record.nodes.is_empty();
         let mut cluster = Cluster::start(&setup, mem::take(&mut record.nodes)).await?;
         if is_first_start {
-            tokio::select! {
-                result = cluster.wait_until_ready(&workload.scenario) => result?,
-                Some(()) = OptionFuture::from(ready_deadline.map(sleep_until)) => {
+            let started_at = Instant::now();
+            if let Some(deadline) = ready_deadline {
+                let readiness = cluster.wait_until_ready(&workload.scenario, Duration::MAX);
+                if timeout_at(deadline, readiness).await.ok().transpose()?.is_none() {
                     eprintln!("warning: not all nodes are ready; choose a later --start-time");
                 }
+            } else {
+                cluster.wait_until_ready(&workload.scenario, START_TIMEOUT).await?;
             }
+            record.start_duration = started_at.elapsed();
         }
         let clients = mem::take(&mut record.clients);
         let clients = Clients::connect(workload, key_layout, &share.client_nodes, clients).await?;
@@ -108,12 +113,12 @@ impl Host {
         Ok(Self { setup, cluster, recorder })
     }
 
-    /// Runs the schedule from `start_time` on, drains, awaits `wait_for_others` and stops the nodes.
+    /// Runs the schedule within `period`, drains, awaits `wait_for_others` and stops the nodes.
     /// `save_records` runs beside all that. A failure becomes the record's `error`.
     async fn run(
         self,
         clock: Clock,
-        start_time: Duration,
+        period: Range<Duration>,
         save_records: impl AsyncFnOnce(&HostRecorder) -> Result<()>,
         wait_for_others: impl Future<Output = ()>,
     ) -> HostRecord {
@@ -124,18 +129,18 @@ impl Host {
         cluster.spawn_samplers(&setup, &mut tasks, clock);
         tasks.spawn(record::sample_own_usage(recorder.record.clone(), clock));
         let drain = async {
-            if let Err(backlog) = recorder.clients.wait_until_drained(clock).await {
+            if let Err(backlog) = recorder.clients.wait_until_drained(clock, period.end).await {
                 recorder.record.lock().backlog = Some(backlog);
                 return Ok(());
             }
             recorder.record.lock().drain_time = Some(clock.now());
             clock.wait_until(clock.now().max(scenario.get_schedule_duration()) + LINGER_TIME).await;
-            wait_for_others.await;
+            let _ = timeout(period.end.saturating_sub(clock.now()), wait_for_others).await;
             Ok(())
         };
         let result = tokio::select! {
             result = drain => result,
-            Err(error) = cluster.run_faults(scenario, clock, start_time) => Err(error),
+            Err(error) = cluster.run_faults(scenario, clock, period.start) => Err(error),
             Err(error) = join_tasks(&mut tasks) => Err(error),
             Err(error) = save_records(&recorder) => Err(error),
         };

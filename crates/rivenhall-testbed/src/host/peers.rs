@@ -1,5 +1,5 @@
 //! The only traffic between the testbed's machines: a UDP probe, whose reply has the time and says
-//! whether the machine's clients have drained.
+//! which machines' clients have drained.
 
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
     net::{UdpSocket, lookup_host},
-    time::{Instant, sleep},
+    time::{Instant, sleep, sleep_until},
 };
 use tokio_util::task::AbortOnDropHandle;
 
@@ -18,6 +18,10 @@ use crate::{clock::Clock, deployment::Deployment};
 const REFERENCE_HOST: usize = 0;
 /// Between two probes to the same host.
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// In a larger run the clocks are read less often, so that the reference host's load stays the same.
+const MAX_REFERENCE_PROBES_PER_INTERVAL: usize = 64;
+/// The hosts that one host probes after the load. It hears of the others through them.
+const NEIGHBOR_COUNT: usize = 16;
 /// The offset is fixed this long before the start, so a clock may be slow by as much.
 const SYNCHRONIZATION_MARGIN: Duration = Duration::from_secs(1);
 /// How long a host keeps replying once all have drained, so that the others learn it too.
@@ -35,7 +39,8 @@ struct Probe {
 #[derive(Serialize, Deserialize)]
 struct Reply {
     time_us: i64,
-    is_drained: bool,
+    /// By host.
+    is_host_drained: Vec<bool>,
 }
 
 /// The reading with the shortest round trip has the least queueing, and so the least asymmetry.
@@ -48,7 +53,6 @@ struct ClockReading {
 
 struct State {
     clock: Clock,
-    is_drained: bool,
     /// By host.
     readings: BTreeMap<usize, ClockReading>,
     is_host_drained: Vec<bool>,
@@ -90,7 +94,6 @@ impl Peers {
             UdpSocket::bind(address).await.with_context(|| format!("cannot bind UDP {address}"))?;
         let state = Mutex::new(State {
             clock,
-            is_drained: false,
             readings: BTreeMap::new(),
             is_host_drained: vec![false; addresses.len()],
             last_undrained_reply: Instant::now(),
@@ -101,23 +104,26 @@ impl Peers {
     }
 
     /// Probes the reference host until shortly before the start, adopts its time, and returns how
-    /// far its clock was ahead.
-    pub(super) async fn synchronize_clock(&self) -> Result<i64> {
+    /// far its clock was ahead. Without a reply the clock stays as it is, and `clock_error_ms` shows it.
+    pub(super) async fn synchronize_clock(&self) -> i64 {
         if self.own_host == REFERENCE_HOST {
-            return Ok(0);
+            return 0;
         }
         let deadline = self.shared.state.lock().clock.get_origin() - SYNCHRONIZATION_MARGIN;
+        let interval_count = self.addresses.len().div_ceil(MAX_REFERENCE_PROBES_PER_INTERVAL);
         while Instant::now() < deadline {
             self.send_probe(REFERENCE_HOST).await;
-            sleep(PROBE_INTERVAL).await;
+            sleep_until(deadline.min(Instant::now() + PROBE_INTERVAL * interval_count as u32))
+                .await;
         }
         let mut state = self.shared.state.lock();
-        let reading = state.readings.remove(&REFERENCE_HOST).with_context(|| {
+        let Some(reading) = state.readings.remove(&REFERENCE_HOST) else {
             let address = self.addresses[REFERENCE_HOST];
-            format!("host {REFERENCE_HOST} did not answer on UDP {address} before --start-time")
-        })?;
+            eprintln!("warning: host {REFERENCE_HOST} did not answer on UDP {address} in time");
+            return 0;
+        };
         state.clock = state.clock.add_offset(reading.offset_us);
-        Ok(reading.offset_us)
+        reading.offset_us
     }
 
     /// Says that this host has drained, and waits for the others, which may still need its nodes.
@@ -125,33 +131,43 @@ impl Peers {
     pub(super) async fn wait_until_drained(&self, timeout: Duration) {
         {
             let mut state = self.shared.state.lock();
-            (state.is_drained, state.last_undrained_reply) = (true, Instant::now());
+            state.is_host_drained[self.own_host] = true;
+            state.last_undrained_reply = Instant::now();
             state.readings.clear();
         }
-        let is_waiting = || {
-            let state = self.shared.state.lock();
-            state.is_host_drained.contains(&false) && state.last_undrained_reply.elapsed() < timeout
+        let find_undrained_host = |previous_host: usize| {
+            let (state, host_count) = (self.shared.state.lock(), self.addresses.len());
+            let mut hosts = (1..=host_count).map(|offset| (previous_host + offset) % host_count);
+            let host = hosts.find(|&host| !state.is_host_drained[host]);
+            host.filter(|_| state.last_undrained_reply.elapsed() < timeout)
         };
-        while is_waiting() {
-            self.probe_all_hosts().await;
+        let mut previous_host = self.own_host;
+        while let Some(host) = find_undrained_host(previous_host) {
+            self.send_probe(host).await;
+            self.probe_neighbors().await;
+            previous_host = host;
         }
         for _ in 0..FINAL_ROUND_COUNT {
-            self.probe_all_hosts().await;
+            self.probe_neighbors().await;
         }
     }
 
-    /// The largest offset to another host's corrected clock after the run. It includes the drift,
+    /// The largest offset to a probed host's corrected clock after the run. It includes the drift,
     /// and every asymmetry that makes two paths between hosts disagree.
     pub(super) fn get_clock_error_us(&self) -> u64 {
         let state = self.shared.state.lock();
-        let readings = state.readings.values().filter(|_| state.is_drained);
+        let readings = state.readings.values().filter(|_| state.is_host_drained[self.own_host]);
         readings.map(|reading| reading.offset_us.unsigned_abs()).max().unwrap_or(0)
     }
 
-    async fn probe_all_hosts(&self) {
-        for host in 0..self.addresses.len() {
-            self.send_probe(host).await;
-            sleep(PROBE_INTERVAL / self.addresses.len() as u32).await;
+    /// The offsets are spread over all regions, and have no common divisor.
+    async fn probe_neighbors(&self) {
+        let host_count = self.addresses.len();
+        let neighbor_count = NEIGHBOR_COUNT.min(host_count);
+        for index in 0..neighbor_count {
+            let offset = 1 + index * host_count.div_ceil(neighbor_count);
+            self.send_probe((self.own_host + offset) % host_count).await;
+            sleep(PROBE_INTERVAL / neighbor_count as u32).await;
         }
     }
 
@@ -164,7 +180,7 @@ impl Peers {
 
 impl Shared {
     async fn receive_probes(self: Arc<Self>) {
-        let mut buffer = [0; 64];
+        let mut buffer = vec![0; 64 + self.state.lock().is_host_drained.len()];
         loop {
             if let Ok((size_bytes, source)) = self.socket.recv_from(&mut buffer).await
                 && let Ok(probe) = postcard::from_bytes::<Probe>(&buffer[..size_bytes])
@@ -180,10 +196,13 @@ impl Shared {
         let mut state = self.state.lock();
         let now_us = state.clock.get_signed_time_us();
         let Some(reply) = &probe.reply else {
-            return Some(Reply { time_us: now_us, is_drained: state.is_drained });
+            return Some(Reply { time_us: now_us, is_host_drained: state.is_host_drained.clone() });
         };
-        *state.is_host_drained.get_mut(probe.target)? = reply.is_drained;
-        if !reply.is_drained {
+        for (is_known, is_reported) in state.is_host_drained.iter_mut().zip(&reply.is_host_drained)
+        {
+            *is_known |= is_reported;
+        }
+        if !*reply.is_host_drained.get(probe.target)? {
             state.last_undrained_reply = Instant::now();
         }
         let reading = ClockReading {
@@ -223,7 +242,7 @@ mod tests {
             Peers::start(&deployment, 0, 1, clock.add_offset(60_000_000)).await.unwrap();
         let follower = Peers::start(&deployment, 1, 1, clock).await.unwrap();
         // The error is at most half a round trip, and the probes end after 2 s.
-        assert!(follower.synchronize_clock().await.unwrap().abs_diff(60_000_000) <= 1_000_000);
+        assert!(follower.synchronize_clock().await.abs_diff(60_000_000) <= 1_000_000);
 
         let mut wait = std::pin::pin!(follower.wait_until_drained(Duration::MAX));
         assert!(tokio::time::timeout(Duration::from_secs(3), &mut wait).await.is_err());

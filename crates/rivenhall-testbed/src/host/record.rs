@@ -35,6 +35,8 @@ pub(crate) struct HostRecord {
     pub host: usize,
     /// In Unix seconds. It identifies a run on several machines.
     pub start_time: u32,
+    /// Until its nodes were first ready, or until the load had to start without them.
+    pub start_duration: Duration,
     /// When the record was taken.
     pub time: Duration,
     /// False for the records that are saved during the run.
@@ -103,7 +105,7 @@ impl HostRecord {
     pub(crate) fn describe_error(&self) -> Option<String> {
         let describe_backlog = |Backlog { publishers, subscribers }: &Backlog| {
             format!(
-                "drain_timeout expired: {} publishers are unfinished, and subscribers \
+                "drain_timeout or --time-limit expired: {} publishers are unfinished, and subscribers \
                  {subscribers:?} lack messages",
                 publishers.len()
             )

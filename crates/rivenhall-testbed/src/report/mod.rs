@@ -77,6 +77,8 @@ pub struct Report {
     /// No other completion, receipt or refusal figure includes the flooding firm.
     flood: Option<FloodReport>,
     max_current_after_seconds: Option<f64>,
+    /// Until a machine's nodes were ready, or until the load had to start without them.
+    start_seconds: Ranks,
     /// Delay that is equally asymmetric on all of a machine's links cannot be measured.
     clock_error_ms: f64,
     /// User and system time of all node processes, including start-up and killed processes.
@@ -199,6 +201,7 @@ impl Report {
                 .iter()
                 .filter_map(|downtime| downtime.current_after_seconds)
                 .reduce(f64::max),
+            start_seconds: hosts.iter().map(|host| host.start_seconds).collect(),
             clock_error_ms: hosts.iter().map(|host| host.clock_error_ms).fold(0.0, f64::max),
             node_cpu_seconds,
             cpu_us_per_message_and_node: node_cpu_seconds * 1e6

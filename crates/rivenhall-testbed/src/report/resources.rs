@@ -33,6 +33,7 @@ pub(super) struct NodeReport {
 #[derive(Debug, Serialize)]
 pub(super) struct HostReport {
     host: usize,
+    pub start_seconds: f64,
     pub clock_offset_ms: f64,
     pub clock_error_ms: f64,
     pub testbed_cpu_seconds: f64,
@@ -75,15 +76,18 @@ impl NodeReport {
         let cpu_times = Readings(
             samples.map(|sample| (sample.time_seconds.into(), sample.cpu_seconds.into())).collect(),
         );
-        let compute_rates =
-            |readings: &[(f64, f64)]| Readings(readings.to_vec()).compute_rates_by_phase(scenario);
+        let compute_rates = |readings: &[(f32, f32)]| {
+            Readings(readings.iter().map(|&(time, total)| (time.into(), total.into())).collect())
+                .compute_rates_by_phase(scenario)
+        };
         Self {
             node,
             host,
             region: scenario.network.get_region_name(node).to_owned(),
             cpu_seconds: record.cpu_seconds,
             cores_by_phase: cpu_times.compute_rates_by_phase(scenario),
-            signatures_per_second_by_phase: compute_rates(&record.signature_counts),
+            signatures_per_second_by_phase: Readings(record.signature_counts.clone())
+                .compute_rates_by_phase(scenario),
             thread_cores_by_phase: (record.thread_times.iter())
                 .map(|(name, readings)| (name.clone(), compute_rates(readings)))
                 .collect(),
@@ -109,6 +113,7 @@ impl HostReport {
         let steal = list_readings(|sample| sample.machine.steal_seconds);
         Self {
             host: record.host,
+            start_seconds: record.start_duration.as_secs_f64(),
             clock_offset_ms: record.clock_offset_us as f64 / 1e3,
             clock_error_ms: record.clock_error_us as f64 / 1e3,
             testbed_cpu_seconds: testbed.compute_increase(0.0..f64::INFINITY),

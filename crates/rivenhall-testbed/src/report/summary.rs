@@ -127,6 +127,8 @@ impl Report {
 
     fn write_resources(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         if self.hosts.len() > 1 {
+            let [median, _, max] = self.start_seconds.to_array();
+            writeln!(formatter, "start       ready after {median:.1} s, at most {max:.1} s")?;
             let offsets_ms = self.hosts.iter().map(|host| host.clock_offset_ms.abs());
             writeln!(
                 formatter,
