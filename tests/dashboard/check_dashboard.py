@@ -171,7 +171,8 @@ def check_names(page: Page, deployment: Deployment) -> None:
         data = route.fetch().json()
         blocker = {"height": 7, "duration_s": 9, "waiting_for": MARKUP}
         fields = {"firm": MARKUP, "region": MARKUP, "equivocating": True, "blocker": blocker}
-        data["status"]["members"][1].update(fields)
+        data["status"]["members"][1].update(fields, role="learner")
+        data["proposals"] = [{"digest": "0" * 64, "approved": False, "missing_firms": [MARKUP]}]
         data["consumers"][0]["name"] = MARKUP
         condition = {"description": MARKUP, "remedy": f"`{MARKUP}`", "firms": [MARKUP]}
         route.fulfill(json=data | {"conditions": [condition]})
@@ -180,6 +181,8 @@ def check_names(page: Page, deployment: Deployment) -> None:
     page.route("**/dashboard.json", edit_response)
     for section in ["conditions", "regions", "stalls", "retention", "evidence"]:
         expect(page.locator(f"#{section}")).to_contain_text(MARKUP)
+    for text in ["Epoch0", f"Learnersnode 1 of {MARKUP}", f"Not approved by {MARKUP}"]:
+        expect(page.locator("#governance")).to_contain_text(text, ignore_case=True)
     assert page.locator("img").count() == 0
     assert page.evaluate("document.documentElement.scrollWidth") == 400
     page.unroute_all(behavior="wait")

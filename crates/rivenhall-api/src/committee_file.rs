@@ -42,7 +42,7 @@ pub struct FirmEntry {
     pub name: String,
     /// The firm's certificate authority in PEM format. Several certificates allow a rotation.
     pub ca_certificate: String,
-    /// Verifies the firm's approvals of committee changes.
+    /// Verifies the firm's approvals of committee changes, until one of them replaces it.
     pub governance_key: Option<PublicKey>,
 }
 
@@ -211,7 +211,7 @@ impl CommitteeFile {
         }
         let has_other_key = |firm: &&FirmEntry| {
             firm.governance_key
-                .is_some_and(|key| committee.governance_keys().get(&firm.name) != Some(&key))
+                .is_some_and(|key| committee.get_initial_governance_key(&firm.name) != Some(key))
         };
         if let Some(firm) = self.firms.iter().find(has_other_key) {
             return Err(CommitteeFileError::AddedEntry(format!("firm {:?}", firm.name)));

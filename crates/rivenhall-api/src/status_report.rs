@@ -26,6 +26,7 @@ pub struct StatusReport {
     pub epoch: u64,
     /// Above `epoch` from a decision until the node has entered that epoch.
     pub decided_epoch: u64,
+    pub protocol_version: u32,
     pub committee_size: u32,
     pub quorum: u32,
     pub has_quorum: bool,
@@ -73,10 +74,11 @@ pub struct MemberReport {
     pub node: NodeId,
     pub firm: String,
     pub region: String,
-    /// `voter`, `learner`, `removed` or `sealed`.
+    /// `voter`, `learner`, `observer`, `removed` or `sealed`.
     pub role: String,
     pub version: Option<String>,
     pub wire_version: Option<u32>,
+    pub max_protocol_version: Option<u32>,
     /// `self`, `connected` or `disconnected`.
     pub connection: &'static str,
     pub round_trip_us: Option<u64>,
@@ -122,6 +124,7 @@ impl StatusReport {
                 role: member.role.clone(),
                 version: Some(member.version.clone()).filter(|it| !it.is_empty()),
                 wire_version: Some(member.wire_version).filter(|&it| it > 0),
+                max_protocol_version: Some(member.max_protocol_version).filter(|&it| it > 0),
                 connection: describe_connection(&status, member.node),
                 round_trip_us: member.round_trip_us,
                 delivered_count: delivered.get(node).0,
@@ -166,6 +169,7 @@ impl StatusReport {
             committee_digest: decode_digest(&status.committee_digest)?,
             epoch: status.epoch,
             decided_epoch: status.decided_epoch.max(status.epoch),
+            protocol_version: status.protocol_version,
             committee_size: status.committee_size,
             quorum: status.quorum,
             has_quorum: status.has_quorum,
@@ -241,7 +245,7 @@ impl MemberReport {
 
     /// Whether the node should be running.
     pub fn is_member(&self) -> bool {
-        self.is_voter() || self.role == "learner"
+        matches!(&*self.role, "voter" | "learner" | "observer")
     }
 
     /// True for the answering node too.

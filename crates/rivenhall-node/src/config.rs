@@ -216,6 +216,9 @@ pub struct ProtocolConfig {
     /// Set by `node run --rejoin` alone, so that it cannot be forgotten in a file.
     #[serde(skip)]
     pub is_rejoining: bool,
+    /// M15: a property of the program, not of its configuration file.
+    #[serde(skip)]
+    pub max_protocol_version: u32,
 }
 
 impl Default for ProtocolConfig {
@@ -230,6 +233,7 @@ impl Default for ProtocolConfig {
             disable_parity: false,
             second_path: false,
             is_rejoining: false,
+            max_protocol_version: Settings::default().max_protocol_version,
         }
     }
 }
@@ -248,6 +252,7 @@ impl ProtocolConfig {
             sends_before_sync: self.send_before_sync,
             guaranteed_bytes_per_second: self.guaranteed_rate.0,
             has_second_path: self.second_path,
+            max_protocol_version: self.max_protocol_version,
             regions: if self.receive_directly { Vec::new() } else { regions },
             ..Settings::default()
         }

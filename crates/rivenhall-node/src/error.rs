@@ -22,6 +22,8 @@ pub enum NodeError {
     Storage(#[from] StorageError),
     #[error(transparent)]
     Governance(#[from] GovernanceError),
+    #[error(transparent)]
+    Pkcs11(#[from] crate::pkcs11::Pkcs11Error),
     /// A readable file whose content does not fit this node.
     #[error("invalid {parameter} {path}: {reason}")]
     Credential { parameter: &'static str, path: PathBuf, reason: String },
@@ -48,6 +50,11 @@ pub enum NodeError {
          node will deliver; reverse their effects, and follow \"Lost disk\" in the runbook"
     )]
     PassedSeal(rivenhall_protocol::NodeId),
+    #[error(
+        "the firms have raised protocol_version to {0}, which this release does not support; \
+         install one that does, and start the node on the same data directory"
+    )]
+    ProtocolVersion(u32),
     #[error("{}", Phase::Halted)]
     Halted,
     #[error("the node's {0} task panicked, which is a defect; report it with the log")]

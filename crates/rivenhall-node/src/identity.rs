@@ -4,15 +4,15 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use hex::FromHex;
 use rivenhall_api::tls::{get_node_tls_name, load_certificate_chain, load_matching_key};
-use rivenhall_api::{CommitteeFile, load_toml, read_text};
+use rivenhall_api::{CommitteeFile, load_toml};
 use rivenhall_protocol::{Committee, InvalidInput, Phase, SigningKey};
 
 use crate::certificate::{get_expiry_time, verify_server_usage};
 use crate::config::NodeConfig;
 use crate::error::{NodeError, Result};
 use crate::grpc::ClientTls;
+use crate::key_file::load_signing_key;
 use crate::peer::PeerTls;
 use crate::trust::Trust;
 
@@ -89,17 +89,4 @@ fn warn_if_exposed(path: &Path) {
     if path.metadata().is_ok_and(|metadata| metadata.permissions().mode() & 0o077 != 0) {
         tracing::warn!(?path, "other users have access to a private key; run chmod 600 on it");
     }
-}
-
-/// Reads the file that `signing_key` names in `node.toml`.
-pub fn load_signing_key(path: &Path) -> Result<SigningKey> {
-    load_key_file("signing_key", path)
-}
-
-pub(crate) fn load_key_file(parameter: &'static str, path: &Path) -> Result<SigningKey> {
-    // The error omits the content, which may be most of a secret.
-    let seed = FromHex::from_hex(read_text(path)?.trim()).map_err(|_| {
-        NodeError::from_credential(parameter, path, "expected 64 hexadecimal digits")
-    })?;
-    Ok(SigningKey::from_seed(seed))
 }

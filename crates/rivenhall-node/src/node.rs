@@ -112,7 +112,7 @@ impl Node {
             start_archiver(archive, &start_config, (&state, &signing_key), &store, &supervisor)?;
         }
         interceptor.iter().for_each(|it| it.handle_start(&committee));
-        let versions = Arc::new(MemberVersions::new(node));
+        let versions = Arc::new(MemberVersions::new(node, protocol.max_protocol_version));
         let transport = TransportConfig {
             committee: committee.clone(),
             node,

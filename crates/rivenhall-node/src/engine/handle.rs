@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rivenhall_protocol::{
-    Committee, DisseminationStatus, Evidence, GovernanceReport, MemberDiagnosis, NodeId,
+    Ballot, Committee, DisseminationStatus, Evidence, GovernanceReport, MemberDiagnosis, NodeId,
     ProducerName, ProducerProgress, RefusalReason, Replica, SessionEvent, SessionId, Staleness,
     Status, Submission,
 };
@@ -232,6 +232,18 @@ impl EngineHandle {
 
     pub(crate) async fn get_governance_report(&self) -> Result<GovernanceReport, EngineStopped> {
         self.inspect_replica(|replica| replica.status_view().get_governance_report()).await
+    }
+
+    /// Applies `convert` to the approved change and to each proposal that collects approvals.
+    pub(crate) async fn map_ballots<T: Send + 'static>(
+        &self,
+        convert: fn(&Ballot, &Committee) -> T,
+    ) -> Result<Vec<T>, EngineStopped> {
+        self.inspect_replica(move |replica| {
+            let state = replica.durable_state();
+            state.list_open_ballots().map(|ballot| convert(ballot, state.committee())).collect()
+        })
+        .await
     }
 
     pub(crate) async fn diagnose_members(&self) -> Result<Vec<MemberDiagnosis>, EngineStopped> {

@@ -171,8 +171,9 @@ impl Engine {
         // S2: the last record marks the disk loss.
         self.log.start_commit(&mut self.replica);
         let passed_seal = self.replica.durable_state().find_passed_seal();
-        self.supervisor
-            .report_failure(passed_seal.map_or(NodeError::Halted, NodeError::PassedSeal));
+        let version = self.replica.find_unsupported_version().map(NodeError::ProtocolVersion);
+        let error = version.or(passed_seal.map(NodeError::PassedSeal));
+        self.supervisor.report_failure(error.unwrap_or(NodeError::Halted));
     }
 
     fn handle_commit(&mut self) {

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 use rivenhall_api::StatusReport;
-use rivenhall_protocol::{DisseminationStatus, NodeId, SharedCommittee};
+use rivenhall_protocol::{Ballot, Committee, Digest, DisseminationStatus, NodeId, SharedCommittee};
 use rivenhall_storage::StoreReader;
 use serde::Serialize;
 use tokio::sync::watch;
@@ -57,6 +57,7 @@ pub(crate) struct Monitor {
 pub(crate) struct Sample {
     pub(crate) status: StatusReport,
     pub(crate) consumers: Vec<ConsumerLag>,
+    proposals: Vec<ProposalSummary>,
     #[serde(skip)]
     pub(crate) client_expiries: Vec<(ClientName, SystemTime)>,
     #[serde(skip)]
@@ -74,6 +75,27 @@ pub(crate) struct ConsumerLag {
     pub(crate) name: String,
     pub(crate) lag_message_count: u64,
     abandoned: bool,
+}
+
+#[derive(Serialize)]
+struct ProposalSummary {
+    digest: Digest,
+    approved: bool,
+    missing_firms: Vec<String>,
+}
+
+impl ProposalSummary {
+    fn new(ballot: &Ballot, committee: &Committee) -> Self {
+        Self {
+            digest: ballot.proposal.compute_digest(),
+            approved: ballot.is_complete(committee),
+            missing_firms: ballot
+                .list_missing_firms(committee)
+                .into_iter()
+                .map(Into::into)
+                .collect(),
+        }
+    }
 }
 
 impl Monitor {
@@ -135,6 +157,7 @@ impl Monitor {
         let sample = Sample {
             status,
             consumers,
+            proposals: engine.map_ballots(ProposalSummary::new).await?,
             client_expiries,
             dissemination,
             conditions,

@@ -58,7 +58,7 @@ impl Monitor {
             .warnings
             .iter()
             .map(ToString::to_string)
-            .chain(versions.describe_mismatch(committee))
+            .chain(versions.describe_mismatches(committee))
             .chain(describe_small_budget(committee, status.retention.disk.budget_bytes))
             .chain(self.describe_pending_restart());
         Ok(proto::GetStatusResponse {
@@ -71,6 +71,7 @@ impl Monitor {
             warnings: warnings.chain(list_expiry_warnings(trust)).collect(),
             has_quorum: status.has_quorum,
             epoch: status.epoch,
+            protocol_version: committee.protocol_version(),
             connected_peers,
             equivocating_nodes: list_nodes(|member| member.has_equivocated),
             store_size_bytes: store.get_size_bytes(),
@@ -184,6 +185,7 @@ impl Monitor {
             role: committee.describe_role(member.node).to_owned(),
             version: versions.software,
             wire_version: versions.wire,
+            max_protocol_version: versions.max_protocol,
             round_trip_us: member.round_trip.map(|duration| duration.as_micros() as u64),
             stored_height: member.stored_height.0,
             acked_height: member.acked_height.0,

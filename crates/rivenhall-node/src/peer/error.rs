@@ -30,6 +30,11 @@ pub(super) enum ConnectionError {
     )]
     WireVersion(u32),
     #[error(
+        "one side is in protocol_version {required}, and the other supports only up to {supported}; \
+         upgrade that one"
+    )]
+    ProtocolVersion { required: u32, supported: u32 },
+    #[error(
         "the peer has committee digest {actual} and this node has {expected}; compare the files"
     )]
     Committee { actual: Digest, expected: Digest },

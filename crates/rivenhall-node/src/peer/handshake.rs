@@ -2,7 +2,8 @@
 //!
 //! After TLS, the dialer sends a hello and the acceptor answers with its own. A hello is the wire
 //! version (`u32`), the committee digest (32 bytes) and the node ID (`u16`), big-endian. From
-//! wire version 5 on, the software version follows, after its length (`u8`). That layout never
+//! wire version 5 on, the software version follows, after its length (`u8`), and then the protocol
+//! version of the node's latest epoch and the highest that it supports (`u32`). That layout never
 //! changes, so that both sides can report a mismatch.
 
 use std::io;
@@ -115,6 +116,13 @@ fn check_compatibility(
     if hello.versions.wire != WIRE_VERSION {
         return Err(ConnectionError::WireVersion(hello.versions.wire));
     }
+    // M15
+    let own = config.versions.get_versions(config.node);
+    let required = config.committee.protocol_version().max(hello.versions.protocol);
+    let supported = own.max_protocol.min(hello.versions.max_protocol);
+    if required > supported {
+        return Err(ConnectionError::ProtocolVersion { required, supported });
+    }
     let expected = config.committee.genesis_digest();
     if hello.committee_digest != expected {
         return Err(ConnectionError::Committee { actual: hello.committee_digest, expected });
@@ -123,12 +131,14 @@ fn check_compatibility(
 }
 
 async fn write_hello(stream: &mut PeerStream, config: &TransportConfig) -> io::Result<()> {
-    let fields: [&[u8]; 5] = [
+    let fields: [&[u8]; 7] = [
         &WIRE_VERSION.to_be_bytes(),
         &config.committee.genesis_digest().0,
         &config.node.0.to_be_bytes(),
         &[SOFTWARE_VERSION.len() as u8],
         SOFTWARE_VERSION.as_bytes(),
+        &config.committee.protocol_version().to_be_bytes(),
+        &config.versions.get_versions(config.node).max_protocol.to_be_bytes(),
     ];
     stream.write_all(&fields.concat()).await?;
     stream.flush().await
@@ -139,12 +149,16 @@ async fn read_hello(stream: &mut PeerStream) -> io::Result<Hello> {
     let mut committee_digest = Digest::default();
     stream.read_exact(&mut committee_digest.0).await?;
     let node = NodeId(stream.read_u16().await?);
-    let size_bytes =
-        if wire < FIRST_WIRE_VERSION_WITH_SOFTWARE { 0 } else { stream.read_u8().await? };
-    let mut software = vec![0; size_bytes.into()];
+    if wire < FIRST_WIRE_VERSION_WITH_SOFTWARE {
+        let versions = Versions { wire, ..Versions::default() };
+        return Ok(Hello { versions, committee_digest, node });
+    }
+    let mut software = vec![0; stream.read_u8().await?.into()];
     stream.read_exact(&mut software).await?;
     // It goes into terminals and status responses, whose size per member is limited.
     let software =
         software.escape_ascii().take(MAX_SOFTWARE_VERSION_CHARS).map(char::from).collect();
-    Ok(Hello { versions: Versions { wire, software }, committee_digest, node })
+    let (protocol, max_protocol) = (stream.read_u32().await?, stream.read_u32().await?);
+    let versions = Versions { wire, software, protocol, max_protocol };
+    Ok(Hello { versions, committee_digest, node })
 }

@@ -5,7 +5,6 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
-use rivenhall_protocol::SigningKey;
 use rustix::fs::{Mode, OFlags, XattrFlags, fsetxattr, getxattr};
 use rustix::io::Errno;
 use serde::Serialize;
@@ -36,12 +35,6 @@ pub(super) fn write_credentials(paths: &TlsFiles, credentials: &Credentials) -> 
     write_file(&paths.key, &keys, PRIVATE_MODE)?;
     write_file(&paths.certificate, &credentials.certificate_pem, PUBLIC_MODE)?;
     write_file(&paths.key, &credentials.key_pem, PRIVATE_MODE)
-}
-
-pub(super) fn generate_signing_key(path: &Path) -> Result<SigningKey> {
-    let seed: [u8; 32] = rand::random();
-    write_file(path, &(hex::encode(seed) + "\n"), PRIVATE_MODE)?;
-    Ok(SigningKey::from_seed(seed))
 }
 
 pub(super) fn write_toml(path: &Path, value: &impl Serialize, mode: u32) -> Result<()> {

@@ -13,13 +13,15 @@ use serde::{Deserialize, Serialize};
 use super::authority::FirmAuthority;
 use super::files::{
     PRIVATE_MODE, PUBLIC_MODE, create_empty_directory, create_private_directory,
-    generate_signing_key, get_credential_paths, write_credentials, write_file, write_toml,
+    get_credential_paths, write_credentials, write_file, write_toml,
 };
 use super::member::MemberFile;
 use super::plan::NodePlan;
 use crate::config::{NodeConfig, ProtocolConfig, StorageConfig, TlsFiles};
 use crate::error::{NodeError, Result};
+use crate::key_file::NewKeyFile;
 use crate::permissions::{ClientEntry, ClientName, ClientsFile};
+use crate::pkcs11::Pkcs11Uri;
 
 const MEMBER_FILE: &str = "member.toml";
 const CLIENTS_FILE: &str = "clients.toml";
@@ -79,16 +81,18 @@ impl FirmDirectory {
         self.path.join(CLIENTS_FILE)
     }
 
-    /// Generates a node in the subdirectory `node-ID`, and returns the path of its `node.toml`.
+    /// Generates a node in the subdirectory `node-ID`, and returns the path of its `node.toml`. With
+    /// `wrapping_key`, no file has its signing key in clear text.
     pub fn add_node(
         &self,
         node: NodeId,
         plan: &NodePlan,
         storage: StorageConfig,
+        wrapping_key: Option<&Pkcs11Uri>,
     ) -> Result<PathBuf> {
         let config =
             create_node_config(node, plan, Path::new(".."), storage, ProtocolConfig::default());
-        self.write_node(&self.get_node_directory(node), plan, &config)
+        self.write_node(&self.get_node_directory(node), plan, &config, wrapping_key)
     }
 
     pub(super) fn write_node(
@@ -96,6 +100,7 @@ impl FirmDirectory {
         directory: &Path,
         plan: &NodePlan,
         config: &NodeConfig,
+        wrapping_key: Option<&Pkcs11Uri>,
     ) -> Result<PathBuf> {
         config.validate()?;
         let (id, mut member) = (config.node_id, self.load_member()?);
@@ -106,9 +111,10 @@ impl FirmDirectory {
         let credentials = self.load_authority()?.issue_node_credentials(id, plan.expires_at)?;
         let EndpointsFile { committee, mut endpoints } = self.load_endpoints()?;
         let config_path = directory.join("node.toml");
+        let key = NewKeyFile::generate(wrapping_key)?;
         create_empty_directory(directory)?;
         write_toml(&config_path, config, PRIVATE_MODE)?;
-        let key = generate_signing_key(&directory.join(&config.signing_key))?;
+        write_file(&directory.join(&config.signing_key), &key.text, PRIVATE_MODE)?;
         write_credentials(&get_credential_paths(directory.join("node")), &credentials)?;
 
         endpoints.retain(|endpoint| endpoint.node != id);
@@ -120,7 +126,7 @@ impl FirmDirectory {
             firm: plan.firm.clone(),
             region: plan.region.clone(),
             peer_address: plan.peer_address.clone(),
-            public_key: key.public_key(),
+            public_key: key.public_key,
         });
         self.save_member(&member)?;
         Ok(config_path)

@@ -3,19 +3,21 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use rivenhall_api::load_toml;
+use rivenhall_api::{load_toml, read_text};
 use rivenhall_protocol::{
-    Approver, Ballot, Committee, GovernanceError, InvalidInput, Proposal, ProposalFile, PublicKey,
-    SigningKey,
+    Approval, Approver, Ballot, Committee, GovernanceError, InvalidInput, Proposal, ProposalFile,
+    PublicKey, Signature,
 };
 use serde::{Deserialize, Serialize};
 
-use super::files::{PRIVATE_MODE, generate_signing_key, write_toml};
+use super::files::{PRIVATE_MODE, write_file, write_toml};
 use super::firm::FirmDirectory;
 use crate::error::{NodeError, Result};
-use crate::identity::load_key_file;
+use crate::key_file::{NewKeyFile, PrivateKey};
+use crate::pkcs11::Pkcs11Uri;
 
 const KEY_FILE: &str = "governance.key";
+const KEY_PARAMETER: &str = "governance key";
 const RECORD_FILE: &str = "approvals.toml";
 
 /// Every change that the firm has approved.
@@ -26,25 +28,48 @@ struct ApprovalRecord {
 }
 
 impl FirmDirectory {
-    /// Generates the governance key, and adds its public key to the member file.
-    pub fn generate_governance_key(&self) -> Result<PublicKey> {
+    /// Generates the governance key, in `token` if there is one, and puts its public key into the
+    /// member file. If `is_replacement`, the previous key stays in the directory under another name.
+    pub fn generate_governance_key(
+        &self,
+        is_replacement: bool,
+        token: Option<&Pkcs11Uri>,
+    ) -> Result<PublicKey> {
         let (mut member, path) = (self.load_member()?, self.path().join(KEY_FILE));
-        if member.firm.governance_key.is_some() {
-            let rule =
-                "its member.toml already has a governance_key, and keys are never overwritten";
-            return Err(InvalidInput::new("firm directory", self.path().display(), rule).into());
+        let reject =
+            |rule| Err(InvalidInput::new("firm directory", self.path().display(), rule).into());
+        let previous = member.firm.governance_key;
+        if previous.is_some() && !is_replacement {
+            return reject(
+                "its member.toml already has a governance_key, and keys are never overwritten; \
+                 pass --replace to generate the next one",
+            );
         }
-        // An interrupted call may have left the key.
         let key =
-            if path.exists() { self.load_governance_key()? } else { generate_signing_key(&path)? };
-        member.firm.governance_key = Some(key.public_key());
+            token.map_or_else(|| NewKeyFile::generate(None), NewKeyFile::generate_in_token)?;
+        if previous == Some(key.public_key) {
+            return reject("--pkcs11 names its current governance key; name another object");
+        }
+        // An interrupted call may have left a key too.
+        if path.exists() {
+            let old_key = PrivateKey::load(KEY_PARAMETER, &path)?.public_key();
+            write_file(&self.get_previous_key_path(old_key), &read_text(&path)?, PRIVATE_MODE)?;
+        }
+        write_file(&path, &key.text, PRIVATE_MODE)?;
+        member.firm.governance_key = Some(key.public_key);
         self.save_member(&member)?;
-        Ok(key.public_key())
+        Ok(key.public_key)
+    }
+
+    /// Signs with the firm's newest governance key. `bytes` must start with a domain tag.
+    pub fn sign_with_governance_key(&self, bytes: &[u8]) -> Result<(PublicKey, Signature)> {
+        let key = PrivateKey::load(KEY_PARAMETER, &self.path().join(KEY_FILE))?;
+        Ok((key.public_key(), key.sign(bytes)?))
     }
 
     /// M2: verifies `file` against the firm's committee file, and signs its proposal. Also returns the
-    /// committee that it would change. A firm whose governance key is not yet in that committee signs
-    /// with the node keys at `node_key_paths`, which default to those in this directory.
+    /// committee that it would change. A firm whose governance key is not yet in that committee, or is
+    /// being replaced, signs with the node keys at `node_key_paths`, which default to those in this directory.
     pub fn approve_proposal(
         &self,
         file: &ProposalFile,
@@ -52,33 +77,23 @@ impl FirmDirectory {
     ) -> Result<(Ballot, Arc<Committee>)> {
         let committee = file.verify(&self.load_committee()?.into())?;
         let (firm, proposal) = (self.load_member()?.firm.name, &file.proposal);
-        let added_key =
-            proposal.change.as_ref().and_then(|it| it.added_governance_keys.get(&firm).copied());
-        if let Some(listed) =
-            added_key.or(proposal.find_key(&Approver::Firm(firm.clone()), &committee))
-        {
-            let actual = self.load_governance_key()?.public_key();
-            if actual != listed {
-                let reason = format!(
-                    "its public key is {actual}, but firm {firm:?} is listed with {listed}"
-                );
-                return Err(NodeError::from_credential(
-                    "governance key",
-                    &self.path().join(KEY_FILE),
-                    reason,
-                ));
-            }
+        // The firm must hold the key that the proposal gives it.
+        if let Some(&key) = proposal.change.as_ref().and_then(|it| it.governance_keys.get(&firm)) {
+            self.load_governance_key(key)?;
         }
         let signers = self.load_signers(proposal, &firm, node_key_paths, &committee)?;
         let Some((approver, _)) = signers.first() else {
-            let rule = "it has no key that can approve this proposal; to introduce governance keys, pass the signing.key of its nodes with --signing-key";
+            let rule = "it has no key that can approve this proposal; to add or replace its governance key, pass the signing.key of its nodes with --signing-key";
             return Err(InvalidInput::new("firm", firm, rule).into());
         };
         if proposal.change.is_some() {
             self.record_approval(proposal, approver)?;
         }
-        let approvals = signers.into_iter().map(|(approver, key)| proposal.approve(approver, &key));
-        Ok((Ballot { proposal: proposal.clone(), approvals: approvals.collect() }, committee))
+        let approvals = signers.into_iter().map(|(approver, key)| {
+            Ok(Approval { approver, signature: key.sign(&proposal.build_signed_bytes())? })
+        });
+        let approvals = approvals.collect::<Result<_>>()?;
+        Ok((Ballot { proposal: proposal.clone(), approvals }, committee))
     }
 
     fn load_signers(
@@ -87,21 +102,23 @@ impl FirmDirectory {
         firm: &str,
         node_key_paths: &[PathBuf],
         committee: &Committee,
-    ) -> Result<Vec<(Approver, SigningKey)>> {
+    ) -> Result<Vec<(Approver, PrivateKey)>> {
         let approvers = proposal.list_approvers(firm, committee);
-        let get_default_path = |approver: &Approver| match approver {
-            Approver::Firm(_) => Some(self.path().join(KEY_FILE)),
-            Approver::Node(node) => {
-                Some(self.get_signing_key_path(*node)).filter(|path| path.exists())
-            }
-        };
-        let paths = match node_key_paths {
-            [] => approvers.iter().filter_map(get_default_path).collect(),
-            paths => paths.to_vec(),
-        };
         let mut signers = std::collections::BTreeMap::new();
+        let mut paths = node_key_paths.to_vec();
+        for approver in approvers.iter().filter(|_| node_key_paths.is_empty()) {
+            match approver {
+                Approver::Firm(_) => {
+                    let listed = proposal.find_key(approver, committee).expect("it is an approver");
+                    signers.insert(approver.clone(), self.load_governance_key(listed)?);
+                }
+                Approver::Node(node) => {
+                    paths.extend(Some(self.get_signing_key_path(*node)).filter(|it| it.exists()));
+                }
+            }
+        }
         for path in paths {
-            let key = load_key_file("signing key", &path)?;
+            let key = PrivateKey::load("signing key", &path)?;
             let approver = approvers
                 .iter()
                 .find(|it| proposal.find_key(it, committee) == Some(key.public_key()));
@@ -131,7 +148,22 @@ impl FirmDirectory {
         write_toml(&path, &record, PRIVATE_MODE)
     }
 
-    fn load_governance_key(&self) -> Result<SigningKey> {
-        load_key_file("governance key", &self.path().join(KEY_FILE))
+    fn get_previous_key_path(&self, key: PublicKey) -> PathBuf {
+        self.path().join(format!("governance-{key:.16}.key"))
+    }
+
+    /// A previous key approves until the firms have replaced it.
+    fn load_governance_key(&self, listed: PublicKey) -> Result<PrivateKey> {
+        let path = Some(self.get_previous_key_path(listed)).filter(|path| path.exists());
+        let path = path.unwrap_or_else(|| self.path().join(KEY_FILE));
+        let key = PrivateKey::load(KEY_PARAMETER, &path)?;
+        if key.public_key() != listed {
+            let reason = format!(
+                "its public key is {}, but the firm is listed with {listed}",
+                key.public_key()
+            );
+            return Err(NodeError::from_credential(KEY_PARAMETER, &path, reason));
+        }
+        Ok(key)
     }
 }

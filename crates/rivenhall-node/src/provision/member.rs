@@ -37,16 +37,21 @@ impl MemberFile {
     }
 
     /// Describes the first entry of this firm that `file` does not reproduce.
-    pub fn find_difference(&self, file: &CommitteeFile) -> Option<String> {
+    pub fn find_difference(&self, file: &CommitteeFile, committee: &Committee) -> Option<String> {
         let Some(firm) = file.firms.iter().find(|firm| firm.name == self.firm.name) else {
             return Some(format!("it has no firm {:?}", self.firm.name));
         };
         if firm.normalize_certificate() != self.firm.normalize_certificate() {
             return Some(format!("ca_certificate of firm {:?} differs", firm.name));
         }
-        // A key that a proposal has added is not in the file.
-        if firm.governance_key.is_some_and(|key| Some(key) != self.firm.governance_key) {
-            return Some(format!("governance_key of firm {:?} differs", firm.name));
+        // The file may precede the proposal that has added the firm's first key.
+        let key = committee.governance_keys().get(&firm.name);
+        if key.is_some_and(|&key| Some(key) != self.firm.governance_key) {
+            return Some(format!(
+                "governance_key of firm {:?} differs; if the firms have replaced it, check the file \
+                 from `rivenhall committee fetch`",
+                firm.name
+            ));
         }
         if let Some(node) = self.nodes.iter().find(|&node| {
             file.get_node(node.id).map(normalize_entry) != Some(normalize_entry(node))
@@ -95,14 +100,11 @@ impl AssembledCommittee {
         }
         file.firms.sort_by(|left, right| left.name.cmp(&right.name));
         file.nodes.sort_by_key(|node| node.id);
-        if let Some(genesis) = existing.map(Committee::genesis) {
-            // Only a proposal can add a key to a firm of the genesis committee.
-            let has_no_key = |firm: &str| {
-                !genesis.get_firm_nodes(firm).is_empty()
-                    && !genesis.governance_keys().contains_key(firm)
-            };
-            for firm in &mut file.firms {
-                firm.governance_key.take_if(|_| has_no_key(&firm.name));
+        // Only a proposal can add or replace the key of a firm that has joined.
+        for firm in &mut file.firms {
+            if let Some(existing) = existing.filter(|it| !it.get_firm_nodes(&firm.name).is_empty())
+            {
+                firm.governance_key = existing.get_initial_governance_key(&firm.name);
             }
         }
         Ok(Self { committee: file.committee()?, file })

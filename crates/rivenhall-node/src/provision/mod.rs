@@ -52,7 +52,7 @@ fn generate_firm(plan: &ClusterPlan, layout: &ClusterLayout, name: &str) -> Resu
     let relative_layout = ClusterLayout::new("..");
     let relative_path = relative_layout.firm_directory(name);
     let firm = FirmDirectory::create(&path, name, relative_layout.committee_path())?;
-    firm.generate_governance_key()?;
+    firm.generate_governance_key(false, None)?;
     let mut endpoints = Vec::new();
     for (node, node_plan) in plan.enumerate_nodes().filter(|(_, entry)| entry.firm == name) {
         let config = create_node_config(
@@ -62,7 +62,7 @@ fn generate_firm(plan: &ClusterPlan, layout: &ClusterLayout, name: &str) -> Resu
             plan.storage.clone(),
             plan.protocol,
         );
-        firm.write_node(&layout.node_directory(node), node_plan, &config)?;
+        firm.write_node(&layout.node_directory(node), node_plan, &config, None)?;
         let endpoint = NodeEndpoint { node, address: node_plan.grpc_address.clone() };
         let profile = create_profile(&relative_path, vec![endpoint.clone()]);
         endpoints.push(endpoint);

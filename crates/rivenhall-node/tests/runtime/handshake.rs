@@ -117,6 +117,31 @@ async fn status_shows_each_version_and_names_a_mismatch() {
     cluster.stop_node(TESTED_NODE).await;
 }
 
+#[tokio::test]
+async fn m15_peer_connects_only_if_each_side_supports_the_protocol_version_of_the_other() {
+    let mut cluster = generate_four_firms();
+    cluster.start_node(TESTED_NODE).await;
+    let cases = [
+        ([2, 2], Some("up to 1, but node 0 of firm-0 has 2; upgrade this node")),
+        ([0, 0], Some("protocol_version 1, but node 0 of firm-0 has 0")),
+        ([1, 2], None),
+    ];
+    for (protocol_versions, expected) in cases {
+        let peer = MockPeer { protocol_versions, ..MockPeer::new(&cluster, 0) };
+        assert_eq!(peer.dial_node(&cluster).await.is_ok(), expected.is_none());
+        let mut client = cluster.connect_client(TESTED_NODE).await;
+        let status = client.get_status(GetStatusRequest::default()).await.unwrap().into_inner();
+        assert_eq!(status.members[0].max_protocol_version, protocol_versions[1]);
+        let warning = status.warnings.iter().find(|it| it.contains("protocol_version"));
+        assert_eq!(
+            warning.zip(expected).map(|(it, text)| it.contains(text)),
+            expected.map(|_| true)
+        );
+        assert_eq!(warning.is_some(), expected.is_some());
+    }
+    cluster.stop_node(TESTED_NODE).await;
+}
+
 /// Both ends of every socket are in this process, whose soft limit may be 1,024.
 fn raise_open_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;

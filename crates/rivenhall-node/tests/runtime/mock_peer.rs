@@ -30,6 +30,8 @@ pub(crate) struct MockPeer {
     pub(crate) wire_version: u32,
     /// `None` before wire version 5.
     pub(crate) software_version: Option<&'static str>,
+    /// That of its latest epoch, and the highest that it supports.
+    pub(crate) protocol_versions: [u32; 2],
     pub(crate) committee_digest: Digest,
     pub(crate) node: u16,
 }
@@ -42,6 +44,7 @@ impl MockPeer {
             tls,
             wire_version: WIRE_VERSION,
             software_version: Some("9.9.9"),
+            protocol_versions: [1, 9],
             committee_digest: cluster.committee.genesis_digest(),
             node,
         }
@@ -88,9 +91,10 @@ impl MockPeer {
         stream.write_u16(self.node).await?;
         if let Some(version) = self.software_version {
             stream.write_all(&[&[version.len() as u8], version.as_bytes()].concat()).await?;
+            stream.write_all(self.protocol_versions.map(u32::to_be_bytes).as_flattened()).await?;
         }
         stream.flush().await?;
-        let mut hello = [0; 39 + env!("CARGO_PKG_VERSION").len()];
+        let mut hello = [0; 47 + env!("CARGO_PKG_VERSION").len()];
         run_with_timeout(stream.read_exact(&mut hello)).await?;
         assert_eq!(hello[..4], WIRE_VERSION.to_be_bytes());
         assert_eq!(hello[36..38], TESTED_NODE.to_be_bytes());

@@ -144,7 +144,7 @@ pub struct Signature(#[serde(with = "byte_string")] pub [u8; 64]);
 
 impl PublicKey {
     /// For rare signatures. Headers and acks use the tables of a `Verifier`.
-    pub(crate) fn has_signed(self, bytes: &[u8], signature: Signature) -> bool {
+    pub fn has_signed(self, bytes: &[u8], signature: Signature) -> bool {
         let key = ed25519_zebra::VerificationKey::try_from(self.0);
         key.and_then(|key| key.verify(&signature.0.into(), bytes)).is_ok()
     }
@@ -163,7 +163,8 @@ impl SigningKey {
         PublicKey(self.0.verification_key().into())
     }
 
-    pub(crate) fn sign(&self, bytes: &[u8]) -> Signature {
+    /// `bytes` must start with the tag of a [`Domain`].
+    pub fn sign(&self, bytes: &[u8]) -> Signature {
         Signature(self.0.sign(bytes).to_bytes())
     }
 

@@ -71,12 +71,15 @@ impl Proposal {
         ensure(actual == expected, GovernanceError::Attempt { actual, expected })
     }
 
-    /// Whoever can approve for `firm`: the firm itself, or without a governance key each of its nodes.
+    /// Whoever can approve for `firm`: the firm itself, or each of its nodes if it has no governance key
+    /// or the proposal replaces that. A lost key cannot approve its replacement, and a leaked one must not.
     pub fn list_approvers(&self, firm: &str, committee: &Committee) -> Vec<Approver> {
-        if self.find_key(&Approver::Firm(firm.to_owned()), committee).is_some() {
+        let gains_key =
+            self.change.as_ref().is_some_and(|it| it.governance_keys.contains_key(firm));
+        if !gains_key && self.find_key(&Approver::Firm(firm.to_owned()), committee).is_some() {
             vec![Approver::Firm(firm.to_owned())]
-        } else if self.change.as_ref().is_none_or(Change::is_introduction) {
-            list_firm_voters(firm, committee).map(Approver::Node).collect()
+        } else if self.change.as_ref().is_none_or(Change::changes_only_keys) {
+            list_firm_members(firm, committee).map(Approver::Node).collect()
         } else {
             Vec::new()
         }
@@ -89,7 +92,7 @@ impl Proposal {
                 let added = self.change.as_ref().and_then(|change| change.added_firms.get(firm));
                 committee.governance_keys().get(firm).copied().or(added.map(|it| it.governance_key))
             }
-            Approver::Node(node) => committee.is_voter(*node).then(|| committee.public_key(*node)),
+            Approver::Node(node) => committee.is_member(*node).then(|| committee.public_key(*node)),
         }
     }
 
@@ -98,7 +101,8 @@ impl Proposal {
         Approval { approver, signature: key.sign(&self.build_signed_bytes()) }
     }
 
-    fn build_signed_bytes(&self) -> Vec<u8> {
+    /// What [`Self::approve`] signs.
+    pub fn build_signed_bytes(&self) -> Vec<u8> {
         [Domain::PROPOSAL.as_bytes(), &self.compute_digest().0].concat()
     }
 }
@@ -114,15 +118,16 @@ pub enum Approver {
 
 impl Approver {
     pub(crate) fn list_voters(&self, committee: &Committee) -> Vec<NodeId> {
-        match self {
-            Self::Firm(firm) => list_firm_voters(firm, committee).collect(),
-            Self::Node(node) => vec![*node],
-        }
+        let nodes = match self {
+            Self::Firm(firm) => committee.get_firm_nodes(firm),
+            Self::Node(node) => std::slice::from_ref(node),
+        };
+        nodes.iter().copied().filter(|&node| committee.is_voter(node)).collect()
     }
 }
 
-fn list_firm_voters(firm: &str, committee: &Committee) -> impl Iterator<Item = NodeId> {
-    committee.get_firm_nodes(firm).iter().copied().filter(|&node| committee.is_voter(node))
+fn list_firm_members(firm: &str, committee: &Committee) -> impl Iterator<Item = NodeId> {
+    committee.get_firm_nodes(firm).iter().copied().filter(|&node| committee.is_member(node))
 }
 
 impl fmt::Display for Approver {
@@ -225,17 +230,16 @@ impl Ballot {
     /// firm's name, or take the governance key of a firm that does not vote or has one leaked node key.
     pub fn list_missing_required_firms(&self, committee: &Committee) -> BTreeSet<&str> {
         let Some(change) = &self.proposal.change else { return BTreeSet::new() };
-        let voters = self.list_approving_voters(committee);
-        let lacks_voter = |firm: &&String| {
-            let mut nodes = list_firm_voters(firm, committee).peekable();
-            nodes.peek().is_none() || !nodes.all(|node| voters.contains(&node))
+        let lacks_node = |firm: &&String| {
+            let mut nodes = list_firm_members(firm, committee).peekable();
+            nodes.peek().is_none() || !nodes.all(|node| self.has_approval(&Approver::Node(node)))
         };
         let growing = change.learners.iter().map(|node| &node.firm);
         let growing = growing.filter(|&firm| !self.has_approval(&Approver::Firm(firm.clone())));
         change
-            .added_governance_keys
+            .governance_keys
             .keys()
-            .filter(lacks_voter)
+            .filter(lacks_node)
             .chain(growing)
             .map(String::as_str)
             .collect()

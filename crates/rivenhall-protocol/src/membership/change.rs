@@ -24,15 +24,19 @@ const MAX_CHANGE_BYTES: usize = 64 << 10;
 pub struct Change {
     /// All limits of the next epoch, if any differs.
     pub limits: Option<Limits>,
-    /// By firm, for firms that have none.
-    pub added_governance_keys: BTreeMap<String, PublicKey>,
+    /// M2: by firm, its first governance key or one that replaces the current one.
+    pub governance_keys: BTreeMap<String, PublicKey>,
     /// By name. Each has a node among `learners`.
     pub added_firms: BTreeMap<String, AddedFirm>,
     /// M11: they continue the table of nodes.
     pub learners: Vec<AddedNode>,
+    /// M11: the `learners` that can never be promoted.
+    pub observers: BTreeSet<NodeId>,
     pub promoted_nodes: BTreeSet<NodeId>,
     pub removed_nodes: BTreeSet<NodeId>,
     pub seals: Vec<Seal>,
+    /// M15: above that of the current epoch.
+    pub protocol_version: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,9 +75,8 @@ impl Change {
     }
 
     /// M2: node keys can approve nothing else.
-    pub(super) fn is_introduction(&self) -> bool {
-        *self
-            == Self { added_governance_keys: self.added_governance_keys.clone(), ..Self::default() }
+    pub(super) fn changes_only_keys(&self) -> bool {
+        *self == Self { governance_keys: self.governance_keys.clone(), ..Self::default() }
     }
 
     /// Whether `node` is a voter once this change applies to `committee`.
@@ -97,10 +100,11 @@ impl Change {
                 .count()
         };
         let quorum = committee.quorum();
-        if self.is_introduction() {
-            for (firm, &key) in &self.added_governance_keys {
-                let previous = keys.insert(firm.clone(), key);
-                ensure(previous.is_none(), GovernanceError::ExistingKey(firm.clone()))?;
+        if self.changes_only_keys() {
+            let used_keys = committee.list_used_keys();
+            for (firm, &key) in &self.governance_keys {
+                ensure(!used_keys.contains(&key), MembershipError::Key(key))?;
+                keys.insert(firm.clone(), key);
             }
             committee.validate_governance_keys(&keys)?;
             let voter_count = count_voters(&keys);
@@ -117,9 +121,13 @@ impl Change {
             limits.validate_quotas(is_firm).map_err(CommitteeError::from)?;
             ensure(limits != committee.limits(), GovernanceError::EmptyChange)?;
         }
-        ensure(self.added_governance_keys.is_empty(), GovernanceError::MixedChange)?;
+        ensure(self.governance_keys.is_empty(), GovernanceError::MixedChange)?;
         let voter_count = count_voters(&keys);
         ensure(voter_count >= quorum, GovernanceError::KeysNotIntroduced { voter_count, quorum })?;
+        if let Some(actual) = self.protocol_version {
+            let current = committee.protocol_version();
+            ensure(actual > current, GovernanceError::ProtocolVersion { actual, current })?;
+        }
         self.validate_additions(committee)?;
         self.validate_roles(committee)?;
         Ok(self.validate_seals(committee)?)
@@ -127,9 +135,7 @@ impl Change {
 
     /// M1: no ID, key or firm name is ever reused.
     fn validate_additions(&self, committee: &Committee) -> Result<(), MembershipError> {
-        let node_keys = committee.node_ids().map(|node| committee.public_key(node));
-        let mut used_keys =
-            BTreeSet::from_iter(node_keys.chain(committee.governance_keys().values().copied()));
+        let mut used_keys = committee.list_used_keys();
         let mut check_key = |key| {
             let is_usable = Verifier::new(key, committee.size()).is_some() && used_keys.insert(key);
             ensure(is_usable, MembershipError::Key(key))
@@ -163,7 +169,12 @@ impl Change {
     }
 
     fn validate_roles(&self, committee: &Committee) -> Result<(), MembershipError> {
+        for &node in &self.observers {
+            let is_added = self.learners.iter().any(|it| it.id == node);
+            ensure(is_added, MembershipError::Observer(node))?;
+        }
         for &node in &self.promoted_nodes {
+            ensure(!committee.is_observer(node), MembershipError::Observer(node))?;
             let is_allowed = committee.get_role(node) == Some(Role::Learner)
                 && !self.removed_nodes.contains(&node);
             ensure(is_allowed, MembershipError::Promotion(node))?;

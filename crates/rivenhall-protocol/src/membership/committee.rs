@@ -68,6 +68,8 @@ pub struct Committee {
     voter_count: usize,
     /// The first epoch with these voters.
     first_voter_epoch: u64,
+    /// M11: the learners that can never be promoted.
+    observers: BTreeSet<NodeId>,
     seals: BTreeMap<NodeId, Seal>,
     firms: BTreeMap<String, Vec<NodeId>>,
     /// The entry of `firms` for each node.
@@ -77,6 +79,7 @@ pub struct Committee {
     max_limits: Limits,
     /// M2: by firm. The committee of an earlier release has none.
     governance_keys: BTreeMap<String, PublicKey>,
+    protocol_version: u32,
     epoch: u64,
     digest: Digest,
     genesis_digest: Digest,
@@ -95,6 +98,12 @@ impl Committee {
 
     /// The `format` of a new committee, whose chains have no legacy batch (U1).
     pub const FORMAT: u32 = 3;
+
+    /// M15: the protocol version of epoch 0.
+    pub const FIRST_PROTOCOL_VERSION: u32 = 1;
+    /// M15: the highest protocol version that this release implements. Code that writes a later
+    /// version's frames or records must first check [`Self::protocol_version`].
+    pub const MAX_PROTOCOL_VERSION: u32 = 1;
 
     /// Creates the committee of epoch 0. A member's index is its [`NodeId`].
     pub fn new(members: Vec<Member>, limits: Limits) -> Result<Self, CommitteeError> {
@@ -135,12 +144,14 @@ impl Committee {
             first_voter_epoch: 0,
             members,
             verifiers,
+            observers: BTreeSet::new(),
             seals: BTreeMap::new(),
             firms,
             firms_by_node,
             max_limits: limits.clone(),
             limits,
             governance_keys: BTreeMap::new(),
+            protocol_version: Self::FIRST_PROTOCOL_VERSION,
             epoch: 0,
             digest,
             genesis_digest: digest,
@@ -211,13 +222,14 @@ impl Committee {
         let mut successor = Self {
             max_limits: self.max_limits.compute_maximum(&limits),
             limits,
+            protocol_version: change.protocol_version.unwrap_or(self.protocol_version),
             epoch: self.epoch + 1,
             digest: change.compute_successor_digest(self),
             previous: Some(self.clone()),
             succession: None,
             ..Self::clone(self)
         };
-        successor.governance_keys.extend(change.added_governance_keys.clone());
+        successor.governance_keys.extend(change.governance_keys.clone());
         let firm_keys =
             change.added_firms.iter().map(|(name, firm)| (name.clone(), firm.governance_key));
         successor.governance_keys.extend(firm_keys);
@@ -242,6 +254,7 @@ impl Committee {
         change.promoted_nodes.iter().for_each(|node| self.roles[node.index()] = Role::Voter);
         change.removed_nodes.iter().for_each(|node| self.roles[node.index()] = Role::Removed);
         self.voter_count = self.voter_ids().count();
+        self.observers.extend(&change.observers);
         self.seals.extend(change.seals.iter().map(|&seal| (seal.chain, seal)));
     }
 
@@ -290,6 +303,23 @@ impl Committee {
         &self.governance_keys
     }
 
+    /// M1: the keys of all nodes and firms, including replaced ones.
+    pub(super) fn list_used_keys(&self) -> BTreeSet<PublicKey> {
+        let firm_keys = self.iter_committees().flat_map(|it| it.governance_keys.values().copied());
+        self.members.iter().map(|member| member.public_key).chain(firm_keys).collect()
+    }
+
+    /// The governance key with which `firm` has joined. A committee file lists only that one.
+    pub fn get_initial_governance_key(&self, firm: &str) -> Option<PublicKey> {
+        let admission = self.iter_committees().filter(|it| it.firms.contains_key(firm)).last()?;
+        admission.governance_keys.get(firm).copied()
+    }
+
+    /// M15: selects the formats of this epoch's frames and records.
+    pub fn protocol_version(&self) -> u32 {
+        self.protocol_version
+    }
+
     pub fn firm_names(&self) -> impl Iterator<Item = &str> {
         self.firms.keys().map(String::as_str)
     }
@@ -317,6 +347,7 @@ impl Committee {
     pub fn describe_role(&self, node: NodeId) -> &'static str {
         match self.get_role(node) {
             Some(Role::Voter) => "voter",
+            Some(Role::Learner) if self.is_observer(node) => "observer",
             Some(Role::Learner) => "learner",
             _ if self.get_seal(node).is_some() => "sealed",
             _ => "removed",
@@ -346,6 +377,11 @@ impl Committee {
     #[inline]
     pub fn is_member(&self, node: NodeId) -> bool {
         matches!(self.get_role(node), Some(Role::Voter | Role::Learner))
+    }
+
+    /// M11: whether `node` has joined as a learner that can never be promoted.
+    pub fn is_observer(&self, node: NodeId) -> bool {
+        self.observers.contains(&node)
     }
 
     pub fn is_removed(&self, node: NodeId) -> bool {

@@ -23,7 +23,9 @@ pub enum GovernanceError {
     Attempt { actual: u32, expected: u32 },
     #[error("the proposal changes nothing")]
     EmptyChange,
-    #[error("a proposal that adds governance keys cannot change anything else; propose that next")]
+    #[error(
+        "a proposal that adds or replaces governance keys cannot change anything else; propose that next"
+    )]
     MixedChange,
     #[error("the change has {size_bytes} bytes; expected at most {max_bytes}, so split it")]
     Size { size_bytes: usize, max_bytes: usize },
@@ -31,8 +33,8 @@ pub enum GovernanceError {
     Membership(#[from] MembershipError),
     #[error(transparent)]
     Committee(#[from] CommitteeError),
-    #[error("firm {0:?} already has a governance key")]
-    ExistingKey(String),
+    #[error("the proposal has protocol_version {actual}; expected one above the current {current}")]
+    ProtocolVersion { actual: u32, current: u32 },
     #[error(
         "firms with governance keys would have {voter_count} voters, and a change needs {quorum}; \
          add the keys of more firms with --add-governance-key"
@@ -44,8 +46,8 @@ pub enum GovernanceError {
     )]
     KeysNotIntroduced { voter_count: usize, quorum: usize },
     #[error(
-        "{0} cannot approve this proposal: a firm approves with its governance key, and the nodes of \
-         a firm without one approve only governance keys and attempts"
+        "{0} cannot approve this proposal: a firm approves with its governance key, and its nodes approve \
+         only the replacement of that key or, while it has none, governance keys and attempts"
     )]
     Approver(Approver),
     #[error("the signature of {0} is not valid for this proposal")]
@@ -103,6 +105,8 @@ pub enum MembershipError {
     DepartedFirm(String),
     #[error("node {0} cannot be promoted: it is no learner, or is also removed")]
     Promotion(NodeId),
+    #[error("node {0} can be an observer only from when it joins, and can then never be promoted")]
+    Observer(NodeId),
     #[error("node {0} cannot be removed: it is no member")]
     Removal(NodeId),
     #[error(

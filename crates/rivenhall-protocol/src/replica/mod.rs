@@ -97,6 +97,7 @@ macro_rules! create_view {
 pub struct Replica {
     key: SigningKey,
     sends_before_sync: bool,
+    max_protocol_version: u32,
     state: DurableState,
     outbox: Outbox,
     peers: Peers,
@@ -134,6 +135,7 @@ impl Replica {
         let mut replica = Self {
             key,
             sends_before_sync: settings.sends_before_sync,
+            max_protocol_version: settings.max_protocol_version,
             expiry_clock: ExpiryClock::new(settings.unnamed_producer_lifetime),
             snapshots: Snapshots::new(settings.is_rejoining, committee),
             outbox: Outbox::new(&state),
@@ -195,7 +197,7 @@ impl Replica {
         self.peers.handle_committee(self.pacer.list_regions(committee), committee);
         self.disseminator.handle_topology(&self.peers.topology);
         self.snapshots.handle_committee();
-        self.recovery.handle_committee(state);
+        self.recovery.handle_committee(self.max_protocol_version, state);
         self.takeovers.handle_committee(state);
     }
 
@@ -706,7 +708,8 @@ impl Replica {
             &mut self.outbox,
         );
         self.follow_committee();
-        if self.state.governance().approved.is_some()
+        if let Some(change) = self.state.governance().get_approved_change()
+            && change.protocol_version <= Some(self.max_protocol_version)
             && self.recovery.can_sign()
             && self.is_current(now)
         {
@@ -847,6 +850,11 @@ impl Replica {
 
     pub fn phase(&self) -> Phase {
         self.recovery.get_phase(&self.state)
+    }
+
+    /// M15: the committee's protocol version, if that is why the node has halted.
+    pub fn find_unsupported_version(&self) -> Option<u32> {
+        Some(self.state.committee().protocol_version()).filter(|&it| it > self.max_protocol_version)
     }
 
     pub fn status_view(&self) -> StatusView<'_> {

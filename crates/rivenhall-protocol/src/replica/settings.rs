@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use crate::membership::committee::Committee;
 use crate::types::consumer::ConsumerName;
 
 /// A node's own tuning, which need not match its peers'.
@@ -34,6 +35,8 @@ pub struct Settings {
     pub regions: Vec<String>,
     /// R6: whether this node sends a second copy of its neighbor's batches to the other regions.
     pub has_second_path: bool,
+    /// M15: the node accepts no change to a higher protocol version, and halts if one is decided.
+    pub max_protocol_version: u32,
 }
 
 impl Default for Settings {
@@ -53,6 +56,7 @@ impl Default for Settings {
             has_archive: false,
             regions: Vec::new(),
             has_second_path: false,
+            max_protocol_version: Committee::MAX_PROTOCOL_VERSION,
         }
     }
 }

@@ -245,6 +245,11 @@ impl DurableState {
         }
     }
 
+    /// The highest approved change, and the proposals that still collect approvals.
+    pub fn list_open_ballots(&self) -> impl Iterator<Item = &Ballot> {
+        self.governance.approved.iter().chain(&self.governance.pending)
+    }
+
     pub(crate) fn governance(&self) -> &GovernanceState {
         &self.governance
     }

@@ -255,11 +255,10 @@ fn m2_lying_firm_adds_one_record_of_each_kind_per_attempt() {
 
 #[test]
 fn m2_node_keys_approve_only_the_introduction_of_governance_keys() {
-    use GovernanceError::{Approver, ExistingKey, KeysNotIntroduced, MixedChange, TooFewKeys};
+    use GovernanceError::{Approver, KeysNotIntroduced, MixedChange, TooFewKeys};
     let fixture = Fixture::with_firms(7, 2);
     let committee = &fixture.committee;
-    let add_keys =
-        |firms| Change { added_governance_keys: list_public_keys(firms), ..Change::default() };
+    let add_keys = |firms| Change { governance_keys: list_public_keys(firms), ..Change::default() };
     assert!(matches!(change_window(64).validate(committee), Err(KeysNotIntroduced { .. })));
     assert!(matches!(
         add_keys(0..2).validate(committee),
@@ -282,7 +281,8 @@ fn m2_node_keys_approve_only_the_introduction_of_governance_keys() {
 
     let committee = &get_report(&cluster.nodes[3]).verify(committee).unwrap();
     assert_eq!(*committee.governance_keys(), list_public_keys(0..3));
-    assert!(matches!(add_keys(2..4).validate(committee), Err(ExistingKey(_))));
+    let used_key = MembershipError::Key(create_governance_key(2).public_key());
+    assert_eq!(add_keys(2..4).validate(committee), Err(used_key.into()));
     let limits = Proposal::new(committee, 0, Some(change_window(64)));
     assert!(
         approve_by_firms(&limits, &[0, 1, 2]).verify(committee).unwrap().is_complete(committee)
@@ -291,6 +291,59 @@ fn m2_node_keys_approve_only_the_introduction_of_governance_keys() {
     let late_key = Proposal::new(committee, 0, Some(add_keys(3..4)));
     assert!(approve_by_nodes(&late_key, &[6]).verify(committee).is_ok());
     assert!(matches!(approve_by_nodes(&late_key, &[0]).verify(committee), Err(Approver(_))));
+}
+
+#[test]
+fn m2_governance_key_is_replaced_by_all_nodes_of_its_firm_and_never_returns() {
+    let fixture = create_governed_fixture(7, 2);
+    let (committee, next_key) = (&fixture.committee, create_governance_key(9));
+    let set_key = |key: &SigningKey| Change {
+        governance_keys: [("firm-0".to_owned(), key.public_key())].into(),
+        ..Change::default()
+    };
+    let proposal = Proposal::new(committee, 0, Some(set_key(&next_key)));
+    let check_approvals = |firms: &[u16], nodes: &[u16]| {
+        let mut ballot = approve_by_firms(&proposal, firms);
+        ballot.approvals.extend(approve_by_nodes(&proposal, nodes).approvals);
+        ballot.verify(committee).map(|it| it.is_complete(committee))
+    };
+    assert!(matches!(check_approvals(&[0, 1, 2, 3], &[]), Err(GovernanceError::Approver(_))));
+    assert_eq!(check_approvals(&[1, 2, 3], &[0]), Ok(false));
+    assert_eq!(check_approvals(&[1], &[0, 1]), Ok(false));
+    assert_eq!(check_approvals(&[1, 3], &[0, 1]), Ok(true));
+
+    let (_, next) = fixture.decide_change(set_key(&next_key));
+    let is_valid = |key: &SigningKey| {
+        let proposal = propose_window(&next, 0, 64);
+        let approvals = vec![proposal.approve(Approver::Firm("firm-0".to_owned()), key)];
+        Ballot { proposal, approvals }.verify(&next.committee).is_ok()
+    };
+    assert_eq!([&create_governance_key(0), &next_key].map(is_valid), [false, true]);
+    assert!(set_key(&create_governance_key(0)).validate(&next.committee).is_err());
+}
+
+#[test]
+fn m15_version_rises_only_with_a_quorum_that_supports_it_and_then_halts_the_others() {
+    let fixture = create_governed_fixture(4, 1);
+    let set_version = |version| Change { protocol_version: Some(version), ..Change::default() };
+    let mut cluster = start_current_cluster(&fixture);
+    let upgrade_node = |cluster: &mut Cluster, index: usize| {
+        cluster.nodes[index].settings.max_protocol_version = 2;
+        cluster.nodes[index].restart_replica(Restart::ALL[0]);
+        cluster.run_for(3 * SETTLING_TIME);
+    };
+    cluster.submit_change(0, set_version(2));
+    (0..2).for_each(|index| upgrade_node(&mut cluster, index));
+    assert_eq!(list_decisions(&cluster), [None; 4]);
+    upgrade_node(&mut cluster, 2);
+    assert_eq!(cluster.list_epochs(), [1, 1, 1, 0]);
+    assert_eq!(cluster.nodes[3].replica.phase(), Phase::Halted);
+    upgrade_node(&mut cluster, 3);
+    assert_eq!(cluster.list_epochs(), [1; 4]);
+
+    let committee = cluster.nodes[3].committee();
+    let is_valid = |version| set_version(version).validate(committee).is_ok();
+    assert_eq!([1, 2, 3].map(is_valid), [false, false, true]);
 }
 
 #[test]

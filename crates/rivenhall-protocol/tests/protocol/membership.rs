@@ -143,6 +143,20 @@ fn m11_added_node_skips_after_a_handover_of_its_empty_chain() {
 }
 
 #[test]
+fn m11_observer_is_declared_when_it_joins_and_is_never_promoted() {
+    let genesis = create_governed_fixture(4, 1);
+    let observers = std::collections::BTreeSet::from([NodeId(4)]);
+    let learner = add_learner(4, 4, &genesis.committee);
+    let (_, observed) =
+        genesis.decide_change(Change { observers: observers.clone(), ..learner.clone() });
+    let (_, learning) = genesis.decide_change(learner);
+    let expected = Err(MembershipError::Observer(NodeId(4)).into());
+    assert_eq!(change_roles(&[4], &[]).validate(&observed.committee), expected);
+    assert_eq!(Change { observers, ..Change::default() }.validate(&learning.committee), expected);
+    assert_eq!(change_roles(&[], &[4]).validate(&observed.committee), Ok(()));
+}
+
+#[test]
 fn m11_acks_of_learners_complete_no_quorum() {
     let mut cluster = start_current_cluster(&create_governed_fixture(4, 1));
     join_cluster(&mut cluster, 4, &[]);

@@ -84,7 +84,7 @@ fn assemble_committee(
 fn check_committee(path: &Path, member_path: Option<PathBuf>) -> Result<()> {
     let (file, committee) = CommitteeFile::load_with_committee(path)?;
     if let Some(member_path) = member_path
-        && let Some(difference) = MemberFile::load(&member_path)?.find_difference(&file)
+        && let Some(difference) = MemberFile::load(&member_path)?.find_difference(&file, &committee)
     {
         bail!("{} does not match {}: {difference}", path.display(), member_path.display());
     }

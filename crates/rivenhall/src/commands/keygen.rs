@@ -7,6 +7,7 @@ use anyhow::Result;
 use clap::builder::NonEmptyStringValueParser;
 use clap::{Args, Subcommand, value_parser};
 use rivenhall_api::{InvalidAddress, validate_address};
+use rivenhall_node::pkcs11::Pkcs11Uri;
 use rivenhall_node::provision::{FirmDirectory, NodePlan};
 use rivenhall_node::{ListenAddresses, StorageConfig};
 use rivenhall_protocol::{Committee, NodeId};
@@ -31,7 +32,17 @@ pub(crate) enum Command {
     /// Generate DIR/governance.key, with which the firm approves committee changes
     ///
     /// Its public key goes into DIR/member.toml. No node needs the private key, so keep it offline.
-    Governance(FirmArgument),
+    Governance {
+        #[command(flatten)]
+        firm: FirmArgument,
+        /// Generate the next key, for `committee propose --replace-governance-key`
+        #[arg(long)]
+        replace: bool,
+        /// Generate the key inside a token, or use the Ed25519 key that the URI names:
+        /// pkcs11:token=LABEL;object=LABEL?module-path=FILE&pin-source=FILE
+        #[arg(long, value_name = "URI")]
+        pkcs11: Option<String>,
+    },
 }
 
 #[derive(Args)]
@@ -56,6 +67,10 @@ pub(crate) struct NodeArguments {
     /// The node's data directory; a relative path starts at its node.toml
     #[arg(long, value_name = "DIR", default_value = "data")]
     data_directory: PathBuf,
+    /// Encrypt the signing key with an AES key in a token, which is generated if it is missing:
+    /// pkcs11:token=LABEL;object=LABEL?module-path=FILE&pin-source=FILE
+    #[arg(long, value_name = "URI")]
+    pkcs11: Option<String>,
     #[command(flatten)]
     validity: ValidityArgument,
 }
@@ -70,9 +85,9 @@ pub(super) fn run(command: Command) -> Result<()> {
             ))
         }
         Command::Node(arguments) => generate_node(arguments),
-        Command::Governance(firm) => {
+        Command::Governance { firm, replace, pkcs11 } => {
             let firm = firm.open_directory()?;
-            let key = firm.generate_governance_key()?;
+            let key = firm.generate_governance_key(replace, parse_uri(pkcs11)?.as_ref())?;
             print_line(format_args!(
                 "added governance_key {key} to {}",
                 firm.member_path().display()
@@ -102,9 +117,14 @@ fn generate_node(arguments: NodeArguments) -> Result<()> {
     print_line(format_args!(
         "wrote {}; its TLS certificate expires at {expires_at}\n\
          Once the firm has all its nodes, send {} to the other firms.",
-        firm.add_node(NodeId(id), &plan, storage)?.display(),
+        firm.add_node(NodeId(id), &plan, storage, parse_uri(arguments.pkcs11)?.as_ref())?.display(),
         firm.member_path().display()
     ))
+}
+
+/// Not a `value_parser`, whose error would repeat the PIN.
+fn parse_uri(text: Option<String>) -> Result<Option<Pkcs11Uri>> {
+    Ok(text.map(Pkcs11Uri::try_from).transpose()?)
 }
 
 fn parse_address(text: &str) -> Result<String, InvalidAddress> {

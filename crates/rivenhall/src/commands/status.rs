@@ -11,7 +11,7 @@ use rivenhall_api::{ArchiveReport, MemberReport, StatusReport};
 use crate::arguments::ProfileArgument;
 use crate::output::{format_epoch, format_list, format_table, print_line};
 
-const MEMBER_HEADER: &str = "NODE\tFIRM\tCONNECTION\tREGION\tROUND TRIP\tLAG\tDELIVERED\tPENDING\tCONFLICTS\tFAULTS\tVERSION";
+const MEMBER_HEADER: &str = "NODE\tFIRM\tCONNECTION\tREGION\tROUND TRIP\tLAG\tDELIVERED\tPENDING\tCONFLICTS\tFAULTS\tVERSION\tMAX PROTOCOL";
 
 /// Show the quorum, who lags, which chain is blocked, who holds retention and who has equivocated
 ///
@@ -63,6 +63,7 @@ fn format_summary(report: &StatusReport) -> String {
         format!("Warnings:\t{}", format_lines(report.warnings.iter().cloned())),
         format!("Committee:\t{}", report.committee_digest),
         format!("Epoch:\t{}", format_epoch(report.epoch, report.decided_epoch)),
+        format!("Protocol version:\t{}", report.protocol_version),
         format!("TLS expiry:\t{}", humantime::format_rfc3339_seconds(expiry)),
         format!("Delivered:\t{}", report.delivered_count),
         format!("Cursor:\t{}", report.cursor),
@@ -128,6 +129,7 @@ fn format_member_row(member: &MemberReport) -> String {
         member.conflict_count.to_string(),
         member.fault_count.to_string(),
         member.version.clone().unwrap_or("-".to_owned()),
+        format_list(member.max_protocol_version.iter()),
     ]
     .join("\t")
 }

@@ -16,6 +16,7 @@ mod governance;
 mod host;
 mod monitoring;
 mod node;
+mod pkcs11;
 mod process;
 mod publish;
 mod retention;

@@ -188,7 +188,7 @@ async fn limit_is_changed() {
 }
 
 /// `approve FIRM...` approves proposal.toml for each firm, and waits until node 0 has entered the next epoch.
-const GOVERNANCE_FUNCTIONS: &str = r#"
+pub(crate) const GOVERNANCE_FUNCTIONS: &str = r#"
     epoch=0
     approve() {
       rivenhall committee diff --profile $PROFILE proposal.toml
@@ -273,4 +273,141 @@ async fn full_cluster_removes_the_node_that_holds_its_data_and_seals_its_chain()
     ];
     run_section(&workspace, "Removing a node", &scenario, &expected).await;
     assert_eq!(workspace.read_file("receipts").lines().count(), 150);
+}
+
+#[tokio::test]
+async fn observer_serves_everything_holds_no_retention_and_is_never_promoted() {
+    let workspace = Workspace::generate_small_cluster(4);
+    let port = workspace.base_port() + 12;
+    workspace.write_file("input", ("x".repeat(200_000) + "\n").repeat(200));
+    let scenario = format!(
+        r#"{GOVERNANCE_FUNCTIONS}
+        sed -i 's/20GiB/24MiB/; s/^discard_unread_messages = .*/discard_unread_messages = true/' node-*/node.toml
+        start_nodes 0 1 2 3
+        seq 1 | publish_lines
+        FIRM=regulator FIRM_DIRECTORY=regulator NODE=4 REGION=Basel
+        PEER_ADDRESS=127.0.0.1:{port} GRPC_ADDRESS=127.0.0.1:$(({port} + 1)) HTTP_ADDRESS=127.0.0.1:$(({port} + 2))
+        run_block_1
+        eval "$(declare -f run_block_2 | sed s/--add-learner/--add-observer/)"
+        run_block_2
+        cp committee.toml regulator
+        approve firm-0 firm-1 regulator
+        ln -s regulator/node-4 node-4
+        rivenhall client issue --dir regulator audit --admin --subscribe '>'
+        run_block_3
+        OBSERVER=regulator/client-audit/client.toml
+        until rivenhall subscribe --profile $OBSERVER --count 1; do sleep; done
+        rivenhall certificate get --profile $OBSERVER 0:1 > certificate.json
+        rivenhall certificate verify --committee regulator/committee.toml certificate.json
+        (! run_block_4) 2>&1
+
+        # The input exceeds the members' disks.
+        systemctl stop rivenhall@4
+        rivenhall publish --profile $PROFILE --subject test --timeout 140s --lines < input > receipts
+        rivenhall publish --profile $PROFILE --subject last --lines <<< latest
+        echo RIVENHALL_ARGUMENTS=--rejoin > node-4/environment
+        systemctl start rivenhall@4
+        until rivenhall status --profile $OBSERVER | grep '^Delivered: *202'; do sleep; done
+        rivenhall subscribe --profile $OBSERVER --from earliest --subject last --count 1
+        rivenhall committee status --profile $OBSERVER"#
+    );
+    let expected = [
+        "add node 4 of regulator as an observer",
+        "certified message 0:1",
+        "can then never be promoted",
+        r#""payload":"latest""#,
+        "Observers: 4",
+    ];
+    run_section(&workspace, "Adding a node", &scenario, &expected).await;
+}
+
+#[tokio::test]
+async fn lost_or_leaked_governance_key_is_replaced_and_then_approves_nothing() {
+    let scenario = format!(
+        r#"{GOVERNANCE_FUNCTIONS}
+        start_nodes 0 1 2 3
+        cp -r firm-1 leaked
+        rm firm-1/governance.key
+        cp -r node-2 node-3 firm-1
+        FIRM_DIRECTORY=firm-1
+        run_block_1
+        (! rivenhall committee approve --dir leaked --output leaked.approval proposal.toml) 2>&1
+        approve firm-0 firm-1
+        until curl --silent $HTTP/dashboard.json | grep '"proposals":\[\]' > /dev/null; do sleep; done
+
+        # A key approves until its replacement is decided.
+        rivenhall keygen governance --dir firm-0 --replace
+        echo limits.window_batches = 64 > limits.toml
+        rivenhall committee propose --profile $PROFILE --limits limits.toml --output proposal.toml
+        (! rivenhall committee approve --dir leaked --output leaked.approval proposal.toml) 2>&1
+        rivenhall committee approve --dir firm-0 --output approval.toml proposal.toml
+        rivenhall committee submit --profile $PROFILE --partial approval.toml
+        until curl --silent $HTTP/dashboard.json | grep '"missing_firms":\["firm-1"\]' > /dev/null; do sleep; done
+        approve firm-1
+
+        rivenhall committee fetch --profile $PROFILE --output committee.toml
+        rivenhall committee check committee.toml --member firm-1/member.toml
+        rivenhall committee assemble --output committee.toml firm-0/member.toml firm-1/member.toml
+        (! rivenhall committee propose --profile $PROFILE --replace-governance-key leaked/member.toml --output old.toml) 2>&1
+        systemctl restart $UNIT
+        wait_for_status 0 '^State: +ready'"#
+    );
+    let expected = ["replace governance_key", "is listed with", "has used it before"];
+    run_section(
+        &Workspace::generate().await,
+        "Lost or leaked governance key",
+        &scenario,
+        &expected,
+    )
+    .await;
+}
+
+#[cfg(feature = "next-release")]
+#[tokio::test]
+async fn nodes_upgrade_and_go_back_under_load_until_the_firms_raise_the_protocol_version() {
+    let scenario = format!(
+        r#"{GOVERNANCE_FUNCTIONS}
+        mkdir next
+        ln -s '{}' next/rivenhall
+        install_next() {{ echo "local PATH=$PWD/next:\$PATH" > node-$1/environment; }}
+        start_nodes 0 1 2 3
+        (while [ ! -e finished ] && [ -e next ]; do echo $((++count)); sleep; done; echo $count > count) |
+          PROFILE=firm-0/client.toml publish_lines > receipts &
+        publisher=$!
+        VERSION=2
+        install_next 0
+        run_block_1
+        for node in 1 2 3; do install_next $node; systemctl stop rivenhall@$node; start_nodes $node; done
+        rm node-3/environment
+        systemctl stop rivenhall@3
+        start_nodes 3
+        wait_for_status 0 '^3 +firm-1 +connected .* 1$'
+        run_block_2
+        (! rivenhall committee diff --profile $PROFILE proposal.toml) 2>&1
+
+        # The firms raise it anyway.
+        for firm in firm-0 firm-1; do rivenhall committee approve --dir $firm --output $firm.approval proposal.toml; done
+        rivenhall committee submit --profile $PROFILE firm-0.approval firm-1.approval
+        wait_for_status 0 '^Protocol version: +2$'
+        until ! kill -0 "$(< node-3/node.pid)" || rivenhall status --profile node-3/client.toml | grep 'upgrade this node'; do sleep; done
+        rivenhall status --profile $PROFILE
+        kill "$(< node-3/node.pid)" || true
+        wait "$(< node-3/node.pid)" || true
+        install_next 3
+        start_nodes 3
+        wait_for_status 3 '^Epoch: +1$'
+        touch finished
+        wait $publisher
+        rivenhall subscribe --profile node-3/client.toml --count $(< count) | grep -o '"payload":"[0-9]*"' | tr -dc '0-9\n' | cmp - <(seq $(< count))
+
+        systemctl stop rivenhall@3
+        (! rivenhall node run --config node-3/node.toml) 2>&1"#,
+        env!("CARGO_BIN_EXE_rivenhall-next")
+    );
+    let expected = [
+        "protocol_version 2 would stop node 3 of firm-1",
+        "the committee has protocol_version 2, but node 3 of firm-1 has 1",
+        "the firms have raised protocol_version to 2",
+    ];
+    run_section(&Workspace::generate().await, "Upgrading", &scenario, &expected).await;
 }

@@ -198,6 +198,7 @@ function createMemberButton(member) {
 function createMemberDetails(member) {
   return Object.entries({
     Member: formatMember(member),
+    Role: member.role,
     Connection: member.connection,
     "Round trip": formatRoundTrip(member),
     Lag: formatLag(member),
@@ -207,6 +208,7 @@ function createMemberDetails(member) {
     "Delivered height": formatCount(member.delivered_height),
     "Disk recoveries": member.recovery_count,
     Version: member.version ?? "unknown",
+    "Highest protocol version": member.max_protocol_version ?? "unknown",
   }).map(([term, value]) =>
     createHtml("div", {}, createHtml("dt", {}, term), createHtml("dd", {}, value)),
   );
@@ -214,7 +216,7 @@ function createMemberDetails(member) {
 
 function renderMembers() {
   const { members } = latest.status;
-  const isMember = ({ role }) => role === "voter" || role === "learner";
+  const isMember = ({ role }) => ["voter", "learner", "observer"].includes(role);
   const createRegion = ([region, group]) => {
     const availableCount = group.filter((member) => member.available).length;
     const heading = createHtml("h3", {}, `${region} · ${availableCount} of ${group.length}`);
@@ -274,6 +276,23 @@ function renderTables({ status, consumers }) {
   ]);
 }
 
+function renderGovernance({ status, proposals }) {
+  const { epoch, decided_epoch, protocol_version, members } = status;
+  const formatRole = (role) => members.filter((it) => it.role === role).map(formatMember).join(", ");
+  const describeProposal = ({ digest, approved, missing_firms }) => [
+    `Proposal ${digest.slice(0, 8)}`,
+    approved ? "Approved; waits for the nodes to accept it" : `Not approved by ${missing_firms.join(", ")}`,
+  ];
+  renderTable("governance", "", [
+    ["Epoch", decided_epoch > epoch ? `${epoch}, entering ${decided_epoch}` : `${epoch}`],
+    ["Protocol version", `${protocol_version}`],
+    ["Learners", formatRole("learner")],
+    ["Observers", formatRole("observer")],
+    ["Removed, not sealed", formatRole("removed")],
+    ...proposals.map(describeProposal),
+  ]);
+}
+
 async function fetchData() {
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   return (await fetch("dashboard.json", { signal })).json();
@@ -289,6 +308,7 @@ async function pollNode() {
   updateSection("plots", PLOTS.map((plot) => createPlot(plot, data.points)));
   renderMembers();
   renderTables(data);
+  renderGovernance(data);
   renderAge();
 }
 

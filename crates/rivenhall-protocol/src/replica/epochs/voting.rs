@@ -221,7 +221,7 @@ pub(in crate::replica) fn create_report(
             successions: committee.list_successions(),
             justification: find_justification(tally, state),
         },
-        ballots: governance.approved.iter().chain(&governance.pending).cloned().collect(),
+        ballots: state.list_open_ballots().cloned().collect(),
         acceptors: acceptors.map(Ack::signer).collect(),
         awaited_nodes: governance
             .get_approved_change()

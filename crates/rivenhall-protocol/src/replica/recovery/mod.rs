@@ -118,9 +118,11 @@ impl Recovery {
         }
     }
 
-    /// M9: a node that has delivered beyond a seal must not build on that.
-    pub(super) fn handle_committee(&mut self, state: &DurableState) {
-        if state.find_passed_seal().is_some() {
+    /// M9: a node that has delivered beyond a seal must not build on that. M15: nor may it sign in an
+    /// epoch whose protocol version it lacks.
+    pub(super) fn handle_committee(&mut self, max_protocol_version: u32, state: &DurableState) {
+        let is_unsupported = state.committee().protocol_version() > max_protocol_version;
+        if state.find_passed_seal().is_some() || is_unsupported {
             self.mode = Mode::Halted;
         }
     }

@@ -18,10 +18,21 @@ pub(super) fn list_differences(proposal: &Proposal, committee: &Committee) -> Ve
         .filter(|(key, value)| old_limits[key] != **value);
     let limits =
         limits.map(|(key, value)| format!("limits.{key} from {} to {value}", old_limits[key]));
-    let keys = change.added_governance_keys.iter();
-    let keys = keys.map(|(firm, key)| format!("add governance_key {key} of {firm}"));
+    let keys = change.governance_keys.iter();
+    let keys = keys.map(|(firm, key)| match committee.governance_keys().get(firm) {
+        Some(old_key) => format!("replace governance_key {old_key} of {firm} by {key}"),
+        None => format!("add governance_key {key} of {firm}"),
+    });
+    let version = (change.protocol_version).map(|version| {
+        format!("protocol_version from {} to {version}", committee.protocol_version())
+    });
     let absences = proposal.absent_voters.iter().map(|node| format!("do not wait for node {node}"));
-    limits.chain(keys).chain(list_member_changes(change, committee)).chain(absences).collect()
+    limits
+        .chain(keys)
+        .chain(version)
+        .chain(list_member_changes(change, committee))
+        .chain(absences)
+        .collect()
 }
 
 fn list_member_changes(change: &Change, committee: &Committee) -> Vec<String> {
@@ -31,7 +42,8 @@ fn list_member_changes(change: &Change, committee: &Committee) -> Vec<String> {
         lines.push(format!("add firm {name} with governance_key {}", firm.governance_key));
     }
     for AddedNode { id, firm, public_key, region, peer_address } in &change.learners {
-        lines.push(format!("add node {id} of {firm} as a learner in {region:?} at {peer_address:?}, with public_key {public_key}"));
+        let role = if change.observers.contains(id) { "an observer" } else { "a learner" };
+        lines.push(format!("add node {id} of {firm} as {role} in {region:?} at {peer_address:?}, with public_key {public_key}"));
     }
     lines.extend(change.promoted_nodes.iter().map(|&node| format!("promote {}", name_node(node))));
     lines.extend(change.removed_nodes.iter().map(|&node| format!("remove {}", name_node(node))));

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Subcommand;
-use rivenhall_api::{CommitteeFile, load_toml, save_toml};
+use rivenhall_api::{CommitteeFile, StatusReport, load_toml, save_toml};
 use rivenhall_node::provision::AssembledCommittee;
 use rivenhall_protocol::{Ballot, HistoryFile, ProposalFile, Seal};
 
@@ -46,7 +46,7 @@ pub(crate) enum Command {
         /// The approval file to write
         #[arg(long, value_name = "APPROVAL")]
         output: PathBuf,
-        /// A node's key, while the committee has no governance key of the firm [default:
+        /// A node's key, to approve the firm's first or next governance key [default:
         /// DIR/node-*/signing.key]
         #[arg(long = "signing-key", value_name = "FILE")]
         signing_keys: Vec<PathBuf>,
@@ -123,7 +123,8 @@ async fn print_difference(profile: ProfileArgument, path: &Path) -> Result<()> {
     let file: ProposalFile = load_toml(path)?;
     let client = profile.connect_client().await?;
     let (report, committee) = client.get_governance().await?;
-    let budget_bytes = client.get_status().await?.retention.unwrap_or_default().budget_bytes;
+    let status = StatusReport::new(client.get_status().await?, &committee)?;
+    let budget_bytes = status.disk_budget_bytes;
     let proposal = &file.proposal;
     let check_proposal = || {
         proposal.validate(&committee)?;
@@ -132,6 +133,7 @@ async fn print_difference(profile: ProfileArgument, path: &Path) -> Result<()> {
         propose::check_entries(proposal, &client, &committee)?;
         if let Some(change) = &proposal.change {
             change.check_shards(&report.shard_awaiting_nodes, &committee)?;
+            change.protocol_version.map_or(Ok(()), |version| check_support(version, &status))?;
             for Seal { chain, end, .. } in &change.seals {
                 let delivered = report.delivered_tips.get(chain.index()).map(|tip| tip.height);
                 ensure!(
@@ -154,6 +156,20 @@ async fn print_difference(profile: ProfileArgument, path: &Path) -> Result<()> {
     };
     check_proposal().with_context(|| format!("do not approve {}", path.display()))?;
     print_line(describe_proposal(proposal, &committee))
+}
+
+/// M15: a quorum suffices to raise the version, but every other member would then be a fault.
+fn check_support(version: u32, status: &StatusReport) -> Result<()> {
+    let members = status.members.iter().filter(|member| member.is_member());
+    let outdated = members.filter(|member| member.max_protocol_version < Some(version));
+    let outdated = Vec::from_iter(outdated.map(|it| format!("node {} of {}", it.node, it.firm)));
+    ensure!(
+        outdated.is_empty(),
+        "protocol_version {version} would stop {}, which had not stated support for it at the last \
+         handshake; first upgrade or remove those nodes",
+        outdated.join(", ")
+    );
+    Ok(())
 }
 
 async fn submit_approvals(

@@ -29,12 +29,19 @@ pub(crate) struct Arguments {
     /// A TOML file with a [limits] table of the keys that change
     #[arg(long, value_name = "FILE")]
     limits: Option<PathBuf>,
-    /// Add the governance key in a firm's member.toml; all nodes of that firm must approve
-    #[arg(long = "add-governance-key", value_name = "MEMBER_FILE")]
+    /// Add the governance key in a firm's member.toml, or replace its current one; all nodes of that firm must approve
+    #[arg(
+        long = "add-governance-key",
+        visible_alias = "replace-governance-key",
+        value_name = "MEMBER_FILE"
+    )]
     key_paths: Vec<PathBuf>,
     /// Add the new nodes in a firm's member.toml as learners, and the firm itself if it is new
     #[arg(long = "add-learner", value_name = "MEMBER_FILE")]
     learner_paths: Vec<PathBuf>,
+    /// Like --add-learner, for nodes that can never be promoted, such as a regulator's
+    #[arg(long = "add-observer", value_name = "MEMBER_FILE")]
+    observer_paths: Vec<PathBuf>,
     /// Make a learner a voter, which publishes and counts towards quorums
     #[arg(long = "promote", value_name = "NODE")]
     promoted_nodes: Vec<u16>,
@@ -47,6 +54,9 @@ pub(crate) struct Arguments {
     /// Seal without waiting for this voter; if it has delivered more, it must start on an empty disk
     #[arg(long = "absent", value_name = "NODE")]
     absent_voters: Vec<u16>,
+    /// Raise the protocol version, after which no node can go back to a release that lacks it
+    #[arg(long, value_name = "VERSION")]
+    protocol_version: Option<u32>,
     /// The proposal file to write
     #[arg(long, value_name = "PROPOSAL")]
     output: PathBuf,
@@ -66,11 +76,16 @@ pub(super) async fn propose_change(arguments: Arguments) -> Result<()> {
                 .limits
                 .map(|path| load_limits(&path, committee.limits()))
                 .transpose()?,
-            added_governance_keys: load_governance_keys(&arguments.key_paths)?,
+            governance_keys: load_governance_keys(&arguments.key_paths)?,
             promoted_nodes: to_node_ids(&arguments.promoted_nodes),
             removed_nodes: to_node_ids(&arguments.removed_nodes),
+            protocol_version: arguments.protocol_version,
             ..Change::default()
         };
+        for path in &arguments.observer_paths {
+            add_learners(&mut change, path, committee)?;
+        }
+        change.observers = change.learners.iter().map(|node| node.id).collect();
         for path in &arguments.learner_paths {
             add_learners(&mut change, path, committee)?;
         }
