@@ -180,8 +180,13 @@ impl Node {
             _ => return false,
         };
         let is_own = signer.is_some_and(|signer| signer.index() == self.index);
-        world.get_load_seconds(self.now_us as u64) >= world.run.fault_start
-            && (self.role == Role::Withholding || (self.role == Role::Dropping && !is_own))
+        let is_withheld = match self.role {
+            Role::Healthy | Role::Slow | Role::Silent => false,
+            Role::Dropping => !is_own,
+            Role::Abstaining => !is_own || matches!(message, PeerMessage::Ack(_)),
+            Role::Withholding => true,
+        };
+        is_withheld && world.get_load_seconds(self.now_us as u64) >= world.run.fault_start
     }
 
     pub(super) fn write_frames(&mut self, peer: usize, world: &World) {

@@ -107,6 +107,9 @@ pub struct ScaleRun {
     /// Liars that send no batch or ack of another signer, and otherwise follow the protocol
     #[arg(long, default_value_t = 0)]
     pub dropping_count: usize,
+    /// Liars that send only their own batches and no ack, so that every quorum needs all other nodes
+    #[arg(long, default_value_t = 0)]
+    pub abstaining_count: usize,
     /// Liars that send no batch or ack at all, and otherwise follow the protocol
     #[arg(long, default_value_t = 0)]
     pub withholding_count: usize,
@@ -125,6 +128,7 @@ enum Role {
     Slow,
     Silent,
     Dropping,
+    Abstaining,
     Withholding,
 }
 
@@ -205,6 +209,7 @@ impl ScaleRun {
         let counts = [
             (Role::Silent, self.silent_count),
             (Role::Dropping, self.dropping_count),
+            (Role::Abstaining, self.abstaining_count),
             (Role::Withholding, self.withholding_count),
         ];
         let faulty = counts.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count));
