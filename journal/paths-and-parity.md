@@ -73,7 +73,7 @@ The same cells on 843448c2, which subscribes more sparingly, stripes from 64 KiB
 | The same with 0.1% loss | 938; 413; 17.4 | |
 | The same on all links of one node, without loss | **2,309; 2,234;** 10.8 | |
 
-**The second path has lost nearly all of its gain,** and one run on 64 machines showed none, because a starved sender set the p99 there. The setting can be deleted.
+**The second path has lost nearly all of its gain,** and one run on 64 machines showed none, because a starved sender set the p99 there. The setting is deleted, and [a patch](../experiments/second-path.patch) restores it.
 
 **The last row is a regression, and is open.** It was 431 ms in the last second. The lag stays at about 2.2 s at every node, and 201 messages were incomplete 2 s after the load.
 My guess, which I have not traced, is that these are the eclipsed node's own messages: it lags, so it now leaves their distribution to its lying links.

@@ -209,10 +209,6 @@ pub struct ProtocolConfig {
     /// raises p99; turn it on if those bytes matter more (`journal/packet-loss.md`).
     #[serde(alias = "disable_detours")]
     pub disable_parity: bool,
-    /// Sends every batch across regions twice, which cut the simulated p99 beside three starved machines
-    /// from 558 to 534 ms, and gained nothing on 64 real ones. It is off because 14 instead of 8 times the
-    /// payload crosses regions; try it only where those bytes are free (`journal/paths-and-parity.md`).
-    pub second_path: bool,
     /// Set by `node run --rejoin` alone, so that it cannot be forgotten in a file.
     #[serde(skip)]
     pub is_rejoining: bool,
@@ -231,7 +227,6 @@ impl Default for ProtocolConfig {
             guaranteed_rate: ByteSize(Settings::default().guaranteed_bytes_per_second),
             receive_directly: false,
             disable_parity: false,
-            second_path: false,
             is_rejoining: false,
             max_protocol_version: Settings::default().max_protocol_version,
         }
@@ -251,7 +246,6 @@ impl ProtocolConfig {
             is_rejoining,
             sends_before_sync: self.send_before_sync,
             guaranteed_bytes_per_second: self.guaranteed_rate.0,
-            has_second_path: self.second_path,
             max_protocol_version: self.max_protocol_version,
             regions: if self.receive_directly { Vec::new() } else { regions },
             ..Settings::default()

@@ -129,7 +129,6 @@ impl Config {
             let region_count = random.random_range(2..=4_u8);
             let draw_region = |_| random.random_range(..region_count).to_string();
             config.settings.regions = (0..node_count).map(draw_region).collect();
-            config.settings.has_second_path = random.random_bool(0.25);
         }
         config.scale_file_sizes();
         config

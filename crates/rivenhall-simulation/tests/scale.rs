@@ -32,15 +32,6 @@ fn each_batch_crosses_to_each_other_region_once_without_faults() {
 }
 
 #[test]
-fn second_path_sends_each_batch_to_each_other_region_twice() {
-    let report = simulate("--nodes 16 --rate 2000 --seconds 2 --second-path");
-    let kinds = [TrafficKind::Batch, TrafficKind::DuplicateBatch];
-    let ratio: f64 = kinds.map(|kind| report.samples[1].remote_ratios[kind as usize]).iter().sum();
-    // Twice the bounds of one path.
-    assert!((13.0..16.0).contains(&ratio), "{report}");
-}
-
-#[test]
 fn backlog_drains_after_nodes_are_starved_paused_or_overloaded() {
     for arguments in [
         "--nodes 16 --slow-count 3 --slow-cores 0.02",

@@ -147,7 +147,7 @@ impl Replica {
             timing: TimingConfig::new(pacer.sustained_interval(), committee),
             pacer,
             acker: Acker::default(),
-            disseminator: Disseminator::new(topology, settings.has_second_path),
+            disseminator: Disseminator::new(topology),
             recovery: Recovery::new(nonce, &state),
             takeovers: Takeovers::new(nonce, &state),
             retention: Retention::default(),

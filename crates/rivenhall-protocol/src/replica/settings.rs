@@ -33,8 +33,6 @@ pub struct Settings {
     pub has_archive: bool,
     /// R6: the region of each node. If it is empty, this node receives directly from every signer.
     pub regions: Vec<String>,
-    /// R6: whether this node sends a second copy of its neighbor's batches to the other regions.
-    pub has_second_path: bool,
     /// M15: the node accepts no change to a higher protocol version, and halts if one is decided.
     pub max_protocol_version: u32,
 }
@@ -55,7 +53,6 @@ impl Default for Settings {
             consumers: BTreeSet::new(),
             has_archive: false,
             regions: Vec::new(),
-            has_second_path: false,
             max_protocol_version: Committee::MAX_PROTOCOL_VERSION,
         }
     }

@@ -76,9 +76,6 @@ pub struct ScaleRun {
     /// Uses only TCP under loss, like `protocol.disable_parity`
     #[arg(long)]
     pub disable_parity: bool,
-    /// Like `protocol.second_path`
-    #[arg(long)]
-    pub second_path: bool,
     /// Starts the load before padding has opened the windows between partners
     #[arg(long)]
     pub cold: bool,

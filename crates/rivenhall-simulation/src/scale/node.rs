@@ -113,7 +113,6 @@ impl Node {
         let settings = Settings {
             batch_interval: interval,
             ack_interval: interval,
-            has_second_path: run.second_path,
             regions: (0..node_count).map(|node| world.regions.format_name(node)).collect(),
             ..Settings::default()
         };

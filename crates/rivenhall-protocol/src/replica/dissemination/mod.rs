@@ -91,12 +91,12 @@ pub(super) struct Disseminator {
 }
 
 impl Disseminator {
-    pub(super) fn new(topology: Topology, has_second_path: bool) -> Self {
+    pub(super) fn new(topology: Topology) -> Self {
         let node_count = topology.node_count();
         Self {
             overlay: Overlay::new(topology),
             links: Links::new(node_count),
-            pusher: Pusher::new(has_second_path),
+            pusher: Pusher::default(),
             responder: Responder::default(),
             subscriptions: Subscriptions::default(),
             ack_puller: AckPuller::new(node_count),

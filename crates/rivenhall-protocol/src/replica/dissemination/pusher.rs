@@ -46,11 +46,9 @@ impl Item<'_> {
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Pusher {
     subscribers: BTreeSet<(Feed, NodeId)>,
-    /// For batches. Acks are small, and always have one.
-    has_second_path: bool,
 }
 
 /// The peers that get one item.
@@ -115,10 +113,6 @@ fn announce_item(item: Item, peer: NodeId, links: &mut Links, view: View) {
 }
 
 impl Pusher {
-    pub(super) fn new(has_second_path: bool) -> Self {
-        Self { subscribers: BTreeSet::new(), has_second_path }
-    }
-
     pub(super) fn set_subscription(&mut self, peer: NodeId, feed: Feed, is_subscribed: bool) {
         if is_subscribed {
             self.subscribers.insert((feed, peer));
@@ -214,10 +208,10 @@ impl Pusher {
         let is_exit = matches!(feed.lane, Lane::Stripe(_))
             && (is_unrequested && source == feed.signer)
             && overlay.is_announcing(source);
-        let has_second_path = self.has_second_path || feed.lane == Lane::Acks;
+        // Acks are small, so they take two paths.
         let is_backup_exit = (is_local && overlay.topology.has_relays())
             && links.get_own_load() == NodeLoad::Normal
-            && (has_second_path && overlay.list_exits(feed).nth(1) == Some(own_node));
+            && (feed.lane == Lane::Acks && overlay.list_exits(feed).nth(1) == Some(own_node));
         if is_exit || is_backup_exit {
             receivers.add_entries(overlay, links, view);
         }
