@@ -110,7 +110,7 @@ pub enum CommitteeFileError {
     Committee(#[from] CommitteeError),
 }
 
-/// Omits an empty `name_quotas`, because the clients of earlier releases reject unknown keys.
+/// Omits the unused keys of this release, because the clients of earlier releases reject unknown keys.
 fn serialize_limits<S: serde::Serializer>(
     limits: &Limits,
     serializer: S,
@@ -118,6 +118,9 @@ fn serialize_limits<S: serde::Serializer>(
     let mut table = toml::Table::try_from(limits).map_err(serde::ser::Error::custom)?;
     if limits.name_quotas.is_empty() {
         table.remove("name_quotas");
+    }
+    if limits.min_disk_budget_bytes == 0 {
+        table.remove("min_disk_budget_bytes");
     }
     table.serialize(serializer)
 }

@@ -167,7 +167,8 @@ impl StorageConfig {
             .max((
                 committee.get_min_quota_budget_bytes(),
                 "eight times the names of limits.name_quotas",
-            ));
+            ))
+            .max((limits.min_disk_budget_bytes, "the committee's limits.min_disk_budget_bytes"));
         if let Some(budget) = self.disk_budget.filter(|budget| budget.as_u64() < min_bytes) {
             let rule = format!("expected at least {}: {reason}", ByteSize(min_bytes));
             return Err(InvalidInput::new("storage.disk_budget", budget, rule).into());

@@ -131,6 +131,10 @@ impl Config {
             config.settings.regions = (0..node_count).map(draw_region).collect();
         }
         config.scale_file_sizes();
+        if config.limits.window_batches.is_multiple_of(2) {
+            config.limits.min_disk_budget_bytes =
+                config.store_options.disk_budget_bytes.min(1 << 40);
+        }
         config
     }
 

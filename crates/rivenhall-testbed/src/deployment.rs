@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
 use clap::Args;
 use rivenhall_api::{Profile, load_toml, save_toml, validate_address};
 use rivenhall_node::{
@@ -155,6 +156,9 @@ pub(crate) fn generate_files(
     let Scenario { topology, network, limits, .. } = scenario;
     let mut plan = ClusterPlan::new_local(topology.node_count, 1, base_port)?;
     plan.limits = limits.clone();
+    if limits.min_disk_budget_bytes == 0 {
+        plan.limits.min_disk_budget_bytes = find_min_disk_budget_bytes(scenario, &plan)?;
+    }
     for host in hosts {
         for &index in &host.nodes {
             let node = &mut plan.nodes[index];
@@ -174,6 +178,19 @@ pub(crate) fn generate_files(
         fs::remove_dir_all(&config.storage.data_directory)?;
     }
     remove_lying_endpoints(scenario, &layout)
+}
+
+/// The members agree on the smallest of their budgets.
+fn find_min_disk_budget_bytes(scenario: &Scenario, plan: &ClusterPlan) -> Result<u64> {
+    let mut min_bytes = u64::MAX;
+    for node in 0..plan.nodes.len() {
+        let mut table = toml::Table::new();
+        scenario.node_settings.iter().for_each(|it| it.apply_to_config(node, &mut table));
+        let budget = table.get("storage").and_then(|storage| storage.get("disk_budget"));
+        let budget: Option<ByteSize> = budget.cloned().map(toml::Value::try_into).transpose()?;
+        min_bytes = min_bytes.min(budget.or(plan.storage.disk_budget).map_or(0, |it| it.0));
+    }
+    Ok(min_bytes)
 }
 
 pub(crate) fn apply_node_settings(scenario: &Scenario, config: &NodeConfig) -> Result<NodeConfig> {

@@ -289,7 +289,7 @@ impl Committee {
 
     /// This committee and its predecessors, the latest first.
     #[inline]
-    fn iter_committees(&self) -> impl Iterator<Item = &Self> {
+    pub(crate) fn iter_committees(&self) -> impl Iterator<Item = &Self> {
         std::iter::successors(Some(self), |it| it.previous.as_deref())
     }
 
@@ -586,10 +586,6 @@ impl Committee {
     /// The limit on the body of an opening batch: an announcement and a quorum of ack proofs.
     pub fn max_opening_bytes(&self) -> usize {
         (self.max_quorum() + 1) * get_max_statement_bytes(self.size())
-    }
-
-    pub(crate) fn max_pending_bytes(&self) -> usize {
-        2 * self.max_limits.window_bytes
     }
 
     /// A fetched range, and the links from its last header to the acked tips, openings included.

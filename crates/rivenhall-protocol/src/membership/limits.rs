@@ -24,13 +24,16 @@ pub struct Limits {
     pub max_producers: usize,
     /// B2: how many undelivered batches a chain may have.
     pub window_batches: usize,
-    /// B2: how many undelivered bytes a chain may have.
+    /// B2: how many undelivered bytes a chain may have, unless `min_disk_budget_bytes` allows more.
     pub window_bytes: usize,
     /// G2: a range ends once its bodies reach this size, or after `window_batches` batches.
     pub range_bytes: usize,
     /// D4: by firm, how many named producers its nodes may create together. They then do not count
-    /// for `max_producers`. It is the last field, for [`Self::encode_for_digest`].
+    /// for `max_producers`.
     pub name_quotas: BTreeMap<String, u64>,
+    /// B2: the disk budget that every node has at least, which enlarges the windows. This field and
+    /// the previous one are the last, for [`Self::encode_for_digest`].
+    pub min_disk_budget_bytes: u64,
 }
 
 impl Default for Limits {
@@ -49,6 +52,7 @@ impl Default for Limits {
             // At 64 nodes, a shard is then six times as large as the certificate beside it.
             range_bytes: 2 << 20,
             name_quotas: BTreeMap::new(),
+            min_disk_budget_bytes: 0,
         }
     }
 }
@@ -69,14 +73,16 @@ impl Limits {
             range_bytes: self.range_bytes.max(other.range_bytes),
             // No bound on an encoding depends on them.
             name_quotas: other.name_quotas.clone(),
+            min_disk_budget_bytes: other.min_disk_budget_bytes,
         }
     }
 
-    /// Without quotas, this is the encoding that the digests of released committees cover.
+    /// Without quotas and a minimum budget, this is the encoding that the digests of released committees cover.
     pub(super) fn encode_for_digest(&self) -> Vec<u8> {
         let mut bytes = codec::encode(self);
-        if self.name_quotas.is_empty() {
-            bytes.truncate(bytes.len() - codec::encode(&self.name_quotas).len());
+        if self.name_quotas.is_empty() && self.min_disk_budget_bytes == 0 {
+            let added_fields = (&self.name_quotas, self.min_disk_budget_bytes);
+            bytes.truncate(bytes.len() - codec::encode(&added_fields).len());
         }
         bytes
     }
@@ -113,6 +119,7 @@ impl Limits {
         check_range("max_batch_messages", self.max_batch_messages, 1, 1 << 16)?;
         check_range("max_needed_digests", self.max_needed_digests as usize, 1, 1 << 40)?;
         check_range("max_producers", self.max_producers, 1, 1 << 26)?;
+        check_range("min_disk_budget_bytes", self.min_disk_budget_bytes as usize, 0, 1 << 40)?;
         check_range("window_batches", self.window_batches, 1, 1 << 12)?;
         check_range("range_bytes", self.range_bytes, 1, 16 << 20)?;
         check_range("window_bytes", self.window_bytes, self.max_batch_bytes, 1 << 30)

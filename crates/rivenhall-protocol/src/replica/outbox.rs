@@ -85,7 +85,10 @@ impl Outbox {
     pub(super) fn append_record(&mut self, state: &mut DurableState, record: Record) -> LogIndex {
         match &record {
             Record::Batch(batch) => self.space.charge_producers(batch, state),
-            Record::Delivery(delivery) => self.confirmations.handle_delivery(delivery, state),
+            Record::Delivery(delivery) => {
+                self.space.handle_delivery(delivery, state);
+                self.confirmations.handle_delivery(delivery, state);
+            }
             _ => {}
         }
         state.apply(&record);

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::legacy::CopyFindings;
 use crate::crypto::Digest;
+use crate::membership::committee::Committee;
 use crate::state::producers::Producers;
 use crate::types::batch::VerifiedBatch;
 use crate::types::header::{Evidence, Header, SignedHeader, Slot, Tip};
@@ -59,8 +60,16 @@ pub(super) struct Findings {
 }
 
 impl PendingBatch {
-    pub(super) fn weight_bytes(&self) -> u64 {
+    pub(crate) fn weight_bytes(&self) -> u64 {
         self.weight_offsets.end - self.weight_offsets.start
+    }
+
+    /// The part of the weight that stands for memory. Transfers and fingerprints are in no summary.
+    fn resident_bytes(&self) -> usize {
+        if self.header.is_control() || self.header.is_legacy() {
+            return self.weight_bytes() as usize;
+        }
+        self.summary.weight_bytes()
     }
 
     /// The cost of the whole chain before this batch.
@@ -168,6 +177,21 @@ impl Chain {
     /// The weight of the undelivered batches.
     pub(crate) fn pending_bytes(&self) -> usize {
         (self.stored_bytes() - self.delivered_bytes) as usize
+    }
+
+    /// B2: whether the undelivered batches below `height` keep at most `max_bytes` of weight in memory.
+    pub(crate) fn is_resident_within(&self, height: Height, max_bytes: usize) -> bool {
+        let batches = self.pending.iter().take_while(|batch| batch.header.height < height);
+        self.pending_bytes() <= max_bytes
+            || batches.map(PendingBatch::resident_bytes).sum::<usize>() <= max_bytes
+    }
+
+    /// Whether the undelivered batches fit in `count` of the largest windows so far, on disk and in memory.
+    pub(crate) fn is_within_windows(&self, count: usize, committee: &Committee) -> bool {
+        let min_bytes = count * committee.max_limits().window_bytes;
+        self.pending_bytes() <= min_bytes
+            || (self.pending_bytes() <= count * committee.get_max_window_bytes()
+                && self.is_resident_within(self.stored_height().next(), min_bytes))
     }
 
     /// The weight of the undelivered batches that follow record `index` in the log.

@@ -130,8 +130,10 @@ impl DurableState {
         let (chain, committee) =
             (self.get_chain(batch.header.sender), self.get_committee(batch.header.epoch));
         let size_bytes = chain.count_pending_bytes_before(batch) + batch.header.body_bytes as usize;
+        let is_within_size = size_bytes <= committee.get_window_bytes()
+            && chain.is_resident_within(batch.header.height, committee.limits().window_bytes);
         batch.header.height <= chain.delivered_height() + committee.limits().window_batches
-            && (size_bytes <= committee.get_window_bytes() || is_size_exempt())
+            && (is_within_size || is_size_exempt())
     }
 
     /// Whether the batch's dependencies are delivered.

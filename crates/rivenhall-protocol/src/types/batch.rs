@@ -152,14 +152,11 @@ impl VerifiedBatch {
         Some(&self.token_changes.as_ref()?.transfers)
     }
 
-    /// What the batch counts against a window (B2) or a buffer (R4). A requirement of 17 encoded
-    /// bytes takes over 100 in memory, so the body alone would not bound what a liar can pin.
+    /// What the batch counts against a window (B2) or a buffer (R4).
     pub(crate) fn weight_bytes(&self) -> usize {
-        const SUMMARY_ENTRY_BYTES: usize = 1024;
         const TRANSFER_BYTES: usize = 256;
-        let entry_count = self.summary.runs.len() + self.summary.requirements.len();
         let transfer_bytes = self.token_transfers().map_or(0, |it| it.len() * TRANSFER_BYTES);
-        self.body().len().max(entry_count * SUMMARY_ENTRY_BYTES + transfer_bytes)
+        self.body().len().max(self.summary.weight_bytes() + transfer_bytes)
     }
 
     /// The salt of each message, and the tree whose root is the body digest.

@@ -49,6 +49,15 @@ pub(crate) struct Summary {
     pub(crate) requirements: Vec<RequiredNumber>,
 }
 
+impl Summary {
+    /// B2: a requirement of 17 encoded bytes takes over 100 in memory, so the size of a body would not
+    /// bound what a liar can pin.
+    pub(crate) fn weight_bytes(&self) -> usize {
+        const ENTRY_BYTES: usize = 1024;
+        (self.runs.len() + self.requirements.len()) * ENTRY_BYTES
+    }
+}
+
 pub(crate) struct SummaryBuilder<'a> {
     committee: &'a Committee,
     header: &'a Header,

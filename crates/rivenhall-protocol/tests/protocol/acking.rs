@@ -194,7 +194,8 @@ fn full_disk_suspends_acks_until_there_is_space() {
 
 #[test]
 fn r4_requirements_count_against_the_pending_limit_by_their_memory() {
-    let fixture = Fixture::with_byte_window();
+    // The window on disk is eight times `window_bytes`.
+    let fixture = Fixture::with_agreed_budget(1 << 30);
     let requires: Vec<Requirement> =
         (0..64).map(|index| format!("firm-2/p{index}/1").parse().unwrap()).collect();
     let mut batches = Vec::new();
@@ -211,6 +212,27 @@ fn r4_requirements_count_against_the_pending_limit_by_their_memory() {
     node.receive_batches(&batches);
     let stored_count = node.get_member(1).stored_height.0 as usize;
     assert!((1..=2 * window_bytes / (64 << 10) + 1).contains(&stored_count), "{stored_count}");
+}
+
+#[test]
+fn b2_agreed_budget_enlarges_the_window_for_payloads_and_not_for_producers() {
+    let count_acked = |budget_bytes, producer_count| {
+        let (fixture, mut batches) = (Fixture::with_agreed_budget(budget_bytes), Vec::new());
+        let names = Vec::from_iter((0..producer_count).map(|index| format!("p{index}")));
+        let payload = "x".repeat(50_000 / producer_count);
+        for number in 1..=30 {
+            let draft = batches.last().map_or(fixture.draft_first(1), |it| fixture.draft_child(it));
+            let messages = names.iter().map(|name| create_message(name, number, &payload));
+            batches.push(messages.fold(draft, |draft, it| draft.add_message(it)).sign());
+        }
+        let mut node = Node::new(&fixture, 0);
+        node.receive_batches(&batches);
+        node.get_acked_tip(1).height.0
+    };
+    // 15/32 of the second budget is 491,520 bytes. The third is limited by eight times `window_bytes`.
+    assert_eq!([0, 1 << 20, 1 << 30].map(|budget_bytes| count_acked(budget_bytes, 1)), [2, 9, 23]);
+    // Each batch but the first also requires each producer's previous number.
+    assert_eq!(count_acked(1 << 30, 40), 3);
 }
 
 #[test]

@@ -178,7 +178,7 @@ fn recovering_node_stores_its_own_batches_beyond_the_quota() {
     let payload = "x".repeat(30_000);
     node.receive_batches(&fixture.create_chain(1, 40, &payload));
     fixture.create_chain(0, 6, &payload).iter().for_each(|batch| node.receive_frame(1, batch));
-    assert_eq!([0, 1].map(|chain| node.get_member(chain).stored_height.0), [6, 9]);
+    assert_eq!([0, 1].map(|chain| node.get_member(chain).stored_height.0), [6, 14]);
 }
 
 #[test]
@@ -191,7 +191,7 @@ fn s4_recovering_node_has_a_second_quota_for_superseded_batches() {
     for chain in [1, 2] {
         node.receive_batches(&fixture.create_chain(chain, 40, &"x".repeat(30_000)));
     }
-    assert_eq!([1, 2].map(|chain| node.get_member(chain).stored_height.0), [9, 9]);
+    assert_eq!([1, 2].map(|chain| node.get_member(chain).stored_height.0), [14, 8]);
 }
 
 #[test]
@@ -476,7 +476,18 @@ fn report_budget(node: &mut Node, budget_bytes: u64) {
 
 #[test]
 fn s5_smallest_budget_has_space_for_every_superseded_batch_that_a_peer_acks() {
+    assert_smallest_budget_has_space(0, 32 << 20);
+}
+
+#[test]
+fn s5_agreed_budget_has_space_for_every_superseded_batch_that_a_peer_acks() {
+    assert_smallest_budget_has_space(3 << 20, 200_000);
+}
+
+fn assert_smallest_budget_has_space(min_disk_budget_bytes: u64, window_bytes: usize) {
     let limits = Limits {
+        min_disk_budget_bytes,
+        window_bytes,
         max_payload_bytes: 60_000,
         max_batch_bytes: 100_000,
         range_bytes: 16 << 10,
@@ -489,9 +500,37 @@ fn s5_smallest_budget_has_space_for_every_superseded_batch_that_a_peer_acks() {
     large.receive_batches(&chain);
     let acked = &chain[..large.get_acked_tip(1).height.0 as usize];
     let opening = fixture.open_incarnation(1, acked.last().unwrap());
-    report_budget(&mut small, fixture.committee.limits().get_min_range_budget_bytes(4));
+    report_budget(&mut small, fixture.committee.get_min_valid_budget_bytes());
     small.receive_batches([&opening].into_iter().chain(acked));
     assert_eq!(small.get_acked_tip(1).height, opening.header.height);
+}
+
+#[test]
+fn b2_share_of_a_busy_sender_follows_its_deliveries_and_falls_with_those_of_others() {
+    const BUDGET_BYTES: u64 = 32 << 20;
+    let limits =
+        Limits { range_bytes: 1 << 16, min_disk_budget_bytes: BUDGET_BYTES, ..Limits::default() };
+    let (fixture, payload) = (Fixture::with_limits(7, 1, limits), "x".repeat(100_000));
+    let mut node = Node::new(&fixture, 0);
+    report_budget(&mut node, BUDGET_BYTES);
+    node.submit_numbers(1, 1..=72, &payload);
+    let count_undelivered = |node: &Node| {
+        let sent = node.list_sent_batches(None).pop().unwrap();
+        (sent.header.last_sequence().0 - node.get_member(0).delivered_sequence.0, sent)
+    };
+    let mut counts = Vec::new();
+    for _ in 0..3 {
+        let (count, last_batch) = count_undelivered(&node);
+        counts.push(count);
+        node.receive_acks(1..5, &last_batch);
+    }
+    // An equal share is 1.1 MB, and a batch has three messages.
+    assert_eq!(counts, [12, 12, 24]);
+    node.receive_acks(1..5, &count_undelivered(&node).1);
+    node.receive_certified_batches(&fixture.create_chain(1, 60, &payload));
+    report_budget(&mut node, BUDGET_BYTES);
+    node.submit_numbers(1, 73..=100, &payload);
+    assert_eq!(count_undelivered(&node).0, 12);
 }
 
 #[test]

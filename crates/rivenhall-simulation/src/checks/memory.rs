@@ -18,7 +18,7 @@ pub(super) fn check_memory(world: &World, replica: &Replica, status: &Status) {
     let max_queued_bytes = world.config.settings.max_queued_bytes + submission_bytes;
     check_bound("queued_bytes", status.queued_bytes, max_queued_bytes);
     let max_pending_count = limits.window_batches + limits.window_batches.max(MAX_OPENING_COUNT);
-    let max_pending_bytes = 2 * limits.window_bytes + limits.max_batch_bytes;
+    let max_pending_bytes = 2 * world.committee.get_max_window_bytes() + limits.max_batch_bytes;
     for usage in replica
         .durable_state()
         .committee()

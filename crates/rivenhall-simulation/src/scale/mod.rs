@@ -30,6 +30,8 @@ const TICK_US: u64 = 1000;
 /// Below the shortest delay between two regions, so that each region runs a step on its own.
 const STEP_US: u64 = 8 * TICK_US;
 const PAYLOAD_BYTES: usize = 2000;
+/// That of the scenarios. It limits a sender's undelivered batches (B2).
+const DISK_BUDGET_BYTES: u64 = 6 << 30;
 
 #[derive(Clone, Debug, clap::Parser)]
 pub struct ScaleRun {
@@ -241,7 +243,8 @@ fn create_committee(node_count: usize) -> Committee {
         65..=256 => 1 << 20,
         _ => 512 << 10,
     };
-    let limits = Limits { range_bytes, ..Limits::default() };
+    let limits =
+        Limits { range_bytes, min_disk_budget_bytes: DISK_BUDGET_BYTES, ..Limits::default() };
     Committee::new((0..node_count).map(create_member).collect(), limits).expect("valid limits")
 }
 

@@ -8,7 +8,7 @@ use rivenhall_protocol::*;
 
 use super::connection::{Connection, Frame, Segment};
 use super::log::Log;
-use super::{PAYLOAD_BYTES, Role, TICK_US, World, cost, create_key};
+use super::{DISK_BUDGET_BYTES, PAYLOAD_BYTES, Role, TICK_US, World, cost, create_key};
 use crate::random::Random;
 
 const SYNC_US: u64 = 2000;
@@ -98,7 +98,8 @@ pub(super) struct Node {
 }
 
 fn create_maintenance_report() -> MaintenanceReport {
-    let disk = DiskUsage { capacity_bytes: 1 << 40, free_bytes: 1 << 39, ..Default::default() };
+    let (capacity_bytes, free_bytes) = (DISK_BUDGET_BYTES / 32 * 31, DISK_BUDGET_BYTES / 2);
+    let disk = DiskUsage { capacity_bytes, free_bytes, ..Default::default() };
     MaintenanceReport { disk, is_log_retired: true, ..Default::default() }
 }
 

@@ -8,10 +8,13 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use rivenhall_api::{CommitteeFile, load_toml};
 use rivenhall_node::provision::{AssembledCommittee, MemberFile};
-use rivenhall_protocol::Committee;
+use rivenhall_protocol::{Committee, Limits};
 
 use super::governance;
 use crate::output::{format_table, print_line};
+
+/// Of a new committee. At 64 nodes, it gives a window of 91 MiB (`journal/sender-window.md`).
+const DEFAULT_MIN_DISK_BUDGET_BYTES: u64 = 4 << 30;
 
 /// Assemble or inspect a committee file, or change a running committee
 #[derive(Subcommand)]
@@ -64,11 +67,15 @@ fn assemble_committee(
 ) -> Result<()> {
     let existing = output_path.exists().then(|| CommitteeFile::load_with_committee(output_path));
     let existing = existing.transpose().context("--output exists, and is not a committee file")?;
+    let existing_limits = existing.as_ref().map(|(file, _)| &file.limits);
     let limits = limits_path.map(load_toml).transpose()?;
-    let limits = limits.or_else(|| existing.as_ref().map(|(file, _)| file.limits.clone()));
+    let mut limits: Limits = limits.or_else(|| existing_limits.cloned()).unwrap_or_default();
+    if limits.min_disk_budget_bytes == 0 {
+        limits.min_disk_budget_bytes =
+            existing_limits.map_or(DEFAULT_MIN_DISK_BUDGET_BYTES, |it| it.min_disk_budget_bytes);
+    }
     let existing = existing.map(|(_, committee)| committee);
-    let assembled =
-        AssembledCommittee::new(member_paths, limits.unwrap_or_default(), existing.as_ref())?;
+    let assembled = AssembledCommittee::new(member_paths, limits, existing.as_ref())?;
     if let Some(existing) = existing {
         ensure!(
             existing.digest() == assembled.committee.digest(),

@@ -49,12 +49,12 @@ async fn commands_of_the_deployment_guides_work() {
     }
 }
 
-/// Only the disk budget differs from the page, with the limit that allows it.
+/// Only the disk budget differs from the page, with the limits that allow it.
 #[tokio::test]
 async fn committee_of_the_deployment_page_keeps_publishing_beyond_its_disk_budget() {
     const MESSAGE_COUNT: usize = 200;
     let workspace = Workspace::new();
-    workspace.write_file("limits.toml", "range_bytes = 262144");
+    workspace.write_file("limits.toml", "range_bytes = 262144\nmin_disk_budget_bytes = 16777216");
     workspace.write_file("input", ("x".repeat(200_000) + "\n").repeat(MESSAGE_COUNT));
     let mut script =
         String::from_iter(list_shell_blocks(include_str!("../../../../docs/deployment.md")));

@@ -182,7 +182,7 @@ impl Intake {
             && chain.stored_height() < state.get_max_pending_height(sender)
             && let height = chain.stored_height().next()
             && let Some(next) = buffer.batches.get(&height)
-            && (chain.pending_bytes() < committee.max_pending_bytes()
+            && (chain.is_within_windows(2, committee)
                 || (next.header().is_opening() && state.is_opening_next(sender)))
             && outbox.space.can_store_batch(next, state)
             && let Some(batch) = buffer.remove(height)

@@ -57,7 +57,8 @@ fn is_awaiting_space(chain_id: NodeId, view: View) -> bool {
 fn has_capacity(chain_id: NodeId, view: View, outbox: &Outbox) -> bool {
     let (chain, limits) = (view.state.get_chain(chain_id), view.state.committee().max_limits());
     chain.pending_count() <= limits.window_batches
-        && (chain.pending_bytes() <= limits.window_bytes || view.state.is_opening_next(chain_id))
+        && (chain.is_within_windows(1, view.state.committee())
+            || view.state.is_opening_next(chain_id))
         && !is_awaiting_space(chain_id, view)
         && outbox.space.can_fetch_batches(chain_id, view.state)
 }

@@ -77,6 +77,7 @@ impl<'a> Draft<'a> {
             // M5: peers that lack the succession would drop the batch.
             is_full: free_bytes == 0
                 || chain.pending_count() >= limits.window_batches
+                || !chain.is_resident_within(chain.stored_height().next(), limits.window_bytes)
                 || state.has_epoch_ended(),
         }
     }

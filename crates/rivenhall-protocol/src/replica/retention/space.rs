@@ -6,8 +6,9 @@
 //! a full node can still deliver what it has acked.
 //!
 //! Beyond the quota of undelivered batches, a node still stores a certified batch whose
-//! dependencies are delivered. A sender publishes only within its own share, `capacity / 4n`, so
-//! that a recovering peer has space for all senders at once. If the proofs outgrow their reserve,
+//! dependencies are delivered. A sender publishes only within its own share, which is `capacity / 4n`
+//! or follows its recent traffic, so that a recovering peer has space for all senders at once.
+//! If the proofs outgrow their reserve,
 //! their deliveries wait for space.
 
 use std::collections::BTreeMap;
@@ -16,7 +17,8 @@ use super::overdraft::ProducerOverdraft;
 use super::shares::{ChainAllowance, RESERVE_DIVISOR};
 use crate::membership::committee::Committee;
 use crate::membership::limits::Limits;
-use crate::state::DurableState;
+use crate::state::record::Delivery;
+use crate::state::{DurableState, PendingBatch};
 use crate::types::batch::VerifiedBatch;
 use crate::types::ids::{Height, NodeId};
 use crate::types::maintenance::{DiskUsage, MaintenanceReport};
@@ -45,11 +47,16 @@ const MAX_PROOF_RESERVE: u64 = PRESSURE_LIMIT - PUBLISH_LIMIT - 1;
 /// Undelivered batches cannot be deleted. They may fill this much of the capacity together, and
 /// as much again in equal shares per chain, so that liars cannot take an honest chain's space (R4).
 const PENDING_QUOTA: u64 = 8;
+/// A busy chain's share is instead its part of the last deliveries, which fill at most this much.
+const RECENT_QUOTA: u64 = 4;
 /// S4, S5: no delivery makes space for superseded batches until their chain's opening is stored. With
 /// them, undelivered batches may fill this much, which still leaves space for publishes.
 const SUPERSEDED_QUOTA: u64 = 18;
 /// The part of a budget that fits both in [`SUPERSEDED_QUOTA`] and in what a node acks of a firm (G6).
 const WINDOW_QUOTA: u64 = 15;
+/// `limits.min_disk_budget_bytes` enlarges a window to at most this many times `limits.window_bytes`.
+/// By default, that is 100 MB/s for 2.7 s.
+const MAX_WINDOW_RATIO: usize = 8;
 /// D4: producers outlive their messages too. Each chain has an equal part of this, and peers allow twice that.
 const PRODUCER_QUOTA: u64 = 4;
 /// Both copies of the checkpoint and of the base, and the reserve for two checkpoints.
@@ -64,18 +71,30 @@ impl Committee {
         2 * (self.size() * self.limits().max_batch_bytes.max(estimate_quorum_bytes(self))) as u64
     }
 
-    /// B2: `limits.window_bytes`, or less, so that the smallest valid budget holds the windows of `f`
-    /// recovering senders. Every node must store whatever another has acked of their chains (S4, S5).
-    pub(crate) fn get_window_bytes(&self) -> usize {
+    /// B2: the smallest valid budget holds the windows of `f` recovering senders. Every node must store
+    /// whatever another has acked of their chains (S4, S5), so the window depends on no node's own budget.
+    pub fn get_window_bytes(&self) -> usize {
         let limits = self.limits();
-        let quota_bytes = self.get_min_valid_budget_bytes() / UNITS_PER_CAPACITY * WINDOW_QUOTA;
-        limits.window_bytes.min(quota_bytes as usize / self.max_faulty().max(1))
+        let divide_budget = |budget_bytes: u64| {
+            (budget_bytes / UNITS_PER_CAPACITY * WINDOW_QUOTA) as usize / self.max_faulty().max(1)
+        };
+        let agreed_bytes = divide_budget(limits.min_disk_budget_bytes);
+        (limits.window_bytes.min(divide_budget(self.get_min_valid_budget_bytes())))
+            .max(agreed_bytes.min(MAX_WINDOW_RATIO * limits.window_bytes))
+    }
+
+    /// Bounds the window of this epoch and of all earlier ones.
+    pub fn get_max_window_bytes(&self) -> usize {
+        self.iter_committees()
+            .map(Self::get_window_bytes)
+            .fold(self.max_limits().window_bytes, usize::max)
     }
 
     /// The lowest `storage.disk_budget` with which a node starts.
     pub fn get_min_valid_budget_bytes(&self) -> u64 {
         let range_bytes = self.limits().get_min_range_budget_bytes(self.size());
-        self.get_min_disk_budget_bytes().max(range_bytes).max(self.get_min_quota_budget_bytes())
+        (self.get_min_disk_budget_bytes().max(range_bytes).max(self.get_min_quota_budget_bytes()))
+            .max(self.limits().min_disk_budget_bytes)
     }
 
     /// D4: the budget of which the names of `limits.name_quotas` fill an eighth. With siblings, a
@@ -172,6 +191,9 @@ pub(crate) struct DiskSpace {
     pub(super) settling_heights: BTreeMap<NodeId, Height>,
     /// G6: the measured space beyond the reserve.
     unreserved_bytes: u64,
+    /// By chain, its weight among the last deliveries, and the sum of those.
+    recent_bytes: BTreeMap<NodeId, u64>,
+    total_recent_bytes: u64,
     /// The file system has refused a write.
     pub(crate) is_write_blocked: bool,
 }
@@ -188,6 +210,8 @@ impl DiskSpace {
             allowances: Vec::new(),
             settling_heights: BTreeMap::new(),
             unreserved_bytes: 0,
+            recent_bytes: BTreeMap::new(),
+            total_recent_bytes: 0,
             is_write_blocked: false,
         }
     }
@@ -234,6 +258,19 @@ impl DiskSpace {
     pub(crate) fn charge_producers(&mut self, batch: &VerifiedBatch, state: &DurableState) {
         if let Some(overdraft) = self.producer_limited_chains.get_mut(&batch.header().sender) {
             overdraft.charge_batch(batch, state);
+        }
+    }
+
+    /// `state` must not have applied `delivery` yet. A share thus doubles with each round trip, and
+    /// falls only as other chains deliver.
+    pub(crate) fn handle_delivery(&mut self, delivery: &Delivery, state: &DurableState) {
+        let batch = state.get_chain(delivery.chain).get_pending(delivery.height);
+        let size_bytes = batch.map_or(0, PendingBatch::weight_bytes);
+        *self.recent_bytes.entry(delivery.chain).or_default() += size_bytes;
+        self.total_recent_bytes += size_bytes;
+        if self.total_recent_bytes > self.usage.get_unit_bytes() * RECENT_QUOTA {
+            self.recent_bytes.values_mut().for_each(|size_bytes| *size_bytes /= 2);
+            self.total_recent_bytes = self.recent_bytes.values().sum();
         }
     }
 
@@ -349,16 +386,23 @@ impl DiskSpace {
 
     fn is_within_share(&self, sender: NodeId, state: &DurableState) -> bool {
         let quota_bytes = (self.usage.get_unit_bytes() * PENDING_QUOTA) as usize;
-        state.get_chain(sender).pending_bytes() <= quota_bytes / state.chains().len()
+        let pending_bytes = state.get_chain(sender).pending_bytes();
+        pending_bytes <= quota_bytes / state.chains().len()
+            || (self.recent_bytes.get(&sender) > Some(&(pending_bytes as u64))
+                && pending_bytes < state.committee().get_window_bytes())
     }
 
     fn is_within_quota(&self, sender: NodeId, state: &DurableState) -> bool {
-        let quota_bytes = (self.usage.get_unit_bytes() * PENDING_QUOTA) as usize;
         let chains = state.chains();
         // S4: no delivery makes space for superseded batches, so a recovery gets a second quota.
         let is_superseded = state.is_superseded(sender);
-        let quota_bytes =
-            if is_superseded && state.is_covering() { 2 * quota_bytes } else { quota_bytes };
+        // It also needs the shares of busy chains, whose deliveries it has not seen.
+        let quota = match (state.is_covering(), is_superseded) {
+            (true, true) => 2 * PENDING_QUOTA + RECENT_QUOTA,
+            (true, false) => PENDING_QUOTA + RECENT_QUOTA,
+            (false, _) => PENDING_QUOTA,
+        };
+        let quota_bytes = (self.usage.get_unit_bytes() * quota) as usize;
         self.is_within_share(sender, state)
             || chains.iter().map(|chain| chain.pending_bytes()).sum::<usize>() < quota_bytes
             || (is_superseded && self.is_within_superseded_quota(sender, state))
@@ -367,8 +411,8 @@ impl DiskSpace {
     fn is_within_superseded_quota(&self, sender: NodeId, state: &DurableState) -> bool {
         let committee = state.committee();
         // A chain's last batch can weigh far more than it takes on the disk.
-        let sizes =
-            state.chains().iter().map(|it| it.pending_bytes().min(committee.max_pending_bytes()));
+        let max_bytes = 2 * committee.get_max_window_bytes();
+        let sizes = state.chains().iter().map(|it| it.pending_bytes().min(max_bytes));
         self.usage.budget_bytes >= committee.get_min_valid_budget_bytes()
             && state.get_chain(sender).pending_bytes() < committee.get_window_bytes()
             && (sizes.sum::<usize>() as u64) < self.usage.get_unit_bytes() * SUPERSEDED_QUOTA

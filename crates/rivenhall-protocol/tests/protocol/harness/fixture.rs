@@ -41,11 +41,22 @@ impl Fixture {
 
     /// A batch holds one payload of 60,000 bytes, and the window two.
     pub(crate) fn with_byte_window() -> Self {
+        Self::with_agreed_budget(0)
+    }
+
+    /// Like [`Self::with_byte_window`], with `limits.min_disk_budget_bytes`.
+    pub(crate) fn with_agreed_budget(min_disk_budget_bytes: u64) -> Self {
         let (max_payload_bytes, max_batch_bytes, window_bytes) = (60_000, 100_000, 150_000);
         Self::with_limits(
             4,
             1,
-            Limits { max_payload_bytes, max_batch_bytes, window_bytes, ..Limits::default() },
+            Limits {
+                max_payload_bytes,
+                max_batch_bytes,
+                window_bytes,
+                min_disk_budget_bytes,
+                ..Limits::default()
+            },
         )
     }
 

@@ -1,0 +1,51 @@
+# The window of a busy sender
+
+## Problem
+
+On [64 machines](reference-runs.md), node 0 sends 21% of the load. Beside 21 liars the p99 was 30 s, and after a burst 14 s. Three limits were equal for all chains:
+
+| Limit on a sender's undelivered bytes | At 64 nodes and 6 GiB | At 256 | At 1,000 |
+|---|---|---|---|
+| The window (B2), of which one client gets 7/8 | 24.3 MiB | 13 MiB | 7 MiB |
+| Its share of the disk, `capacity/4n` | 23 MiB | 5.8 MiB | 1.2 MiB |
+| One publish stream's quota | 32 MiB | | |
+
+**Why the simulator missed it.** Its nodes had disks of 1 TiB, its busiest node sent 6% by default, and beside liars all its machines were fast. Deliveries then take 0.5 s,
+and the limit binds from 1 s on. Its liars had also been run without a slow machine.
+
+**Why receipts took 1.9 and 3.5 s.** Beside `f` liars that ack nothing, every quorum needs the slowest honest machine. If that carries less than the load, its lag grows until
+the windows limit the senders to its rate. Equal windows take the whole deficit from the busiest sender. So the window was the feedback that ended the growth of the lag, not its cause.
+A larger one spreads a lasting deficit over all senders, and removes the backlog if the lag is only standing.
+
+## Options
+
+A node that recovers must store whatever any honest peer has acked (S4, S5). `f` liars can each leave a window at another peer, so `f` windows must fit on every disk.
+
+| Option | Result |
+|---|---|
+| A window that a chain earns by its deliveries | Rejected by reasoning. Liars earn and pin it one after the other, and nodes disagree on it, so a recovery may be unable to cover a tip. |
+| A window from the capacities that peers announce | Rejected by reasoning. With the smallest, one liar restores the old window. With that of a quorum, liars give two nodes different windows, and a small node cannot recover. |
+| Counting the window from what `f+1` nodes have acked | Rejected by reasoning. Liars supply `f` of those, so it bounds nothing. |
+| **A minimum budget that the committee agrees on** | Built, as `limits.min_disk_budget_bytes`. All nodes compute the same window, and a node with less does not start. |
+
+- Runs and requirements stay in memory, so they still count against `window_bytes`. What liars can pin in memory is unchanged.
+- The share of the disk concerns only honest senders, so there a local estimate suffices: a chain's part of the last deliveries, which fill up to an eighth of the capacity. A
+  recovering node has that much more quota.
+- A released committee keeps its digest and its window until it changes the limit. The testbed uses the smallest budget of a scenario: 137 MiB at 64 nodes, 34 at 256, 7 at 1,000.
+
+## Measurements
+
+`scale_collapse --nodes 64 --skew 1.0 --withholding-count 21`, one seed, 50,000/s. The liars start in second 2. Cells are the p99 in ms at the median node, by the second of publication.
+The old build had no limit on its share, which flatters it.
+
+| Case | Window | 3 | 5 | 7 | 9 |
+|---|---|---|---|---|---|
+| Node 0 sends 21% | Old, new | | | | 475, 479 |
+| The same, and one honest node has 0.45 of the 1.2 cores that it would use | Old | 3,287 | 4,913 | 3,927 | 2,789 |
+| | New | 2,689 | 2,857 | 3,342 | 1,866 |
+| Node 0 sends 65% for 8 s | Old | 2,070 | 2,933 | Incomplete after 4 s | |
+| | New | 1,667 | 1,536 | 989 | |
+
+With twice the load for 4 s on unequal machines that cannot carry it, the median node's worst second fell from 5,065 to 4,084 ms, and the last node's did not change.
+
+**Wrong guess.** Intervals of 300 ms seemed an easy way to get slow receipts. Both builds then stopped at 13,000/s, which was the simulated publisher's queue per interval.
