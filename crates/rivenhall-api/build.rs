@@ -32,6 +32,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     tonic_prost_build::configure()
         .bytes(".")
+        .btree_map("headers")
         .codec_path("crate::codec::BoundedCodec")
         .generate_default_stubs(true)
         .build_transport(false)

@@ -3,7 +3,7 @@
 Every coroutine is cancel-safe, so `asyncio.timeout` takes the place of `timeout` parameters.
 """
 
-from collections.abc import Generator, Sequence
+from collections.abc import Generator, Mapping, Sequence
 from os import PathLike
 from typing import Any, Self, Unpack
 
@@ -42,8 +42,9 @@ class AsyncProducer(_base.BaseProducer):
         *,
         requires: Sequence[Requirement | str] = (),
         after: Sequence[MessageId | str | Cursor] = (),
+        headers: Mapping[str, str] | None = None,
     ) -> AsyncPendingReceipt:
-        operation = self._native.publish(subject, payload, requires, after)
+        operation = self._native.publish(subject, payload, requires, after, headers)
         return AsyncPendingReceipt(await run_operation(operation))
 
     async def flush(self) -> None:

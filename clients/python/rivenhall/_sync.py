@@ -1,6 +1,6 @@
 """The blocking classes. They are thread-safe, and wait without the GIL."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from os import PathLike
 from typing import Self, Unpack
 
@@ -46,12 +46,14 @@ class Producer(_base.BaseProducer):
         *,
         requires: Sequence[Requirement | str] = (),
         after: Sequence[MessageId | str | Cursor] = (),
+        headers: Mapping[str, str] | None = None,
     ) -> PendingReceipt:
         """Queues a message under the next number, and waits only while the window is full.
 
         After an exception from a signal handler, `publish_count` tells whether it is queued.
         """
-        return PendingReceipt(self._native.publish(subject, payload, requires, after).wait())
+        operation = self._native.publish(subject, payload, requires, after, headers)
+        return PendingReceipt(operation.wait())
 
     def flush(self, timeout: float | None = None) -> None:
         """Waits for all outcomes, and raises `ProducerStoppedError` unless all are receipts."""

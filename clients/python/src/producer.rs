@@ -7,8 +7,9 @@ use futures::FutureExt;
 use futures::future::Shared;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
+use pyo3::types::PyMapping;
 use rivenhall_client::{
-    self as client, Bytes, Certified, Committee, Outcome, PendingOutcome, ProducerOptions,
+    self as client, Bytes, Certified, Committee, Headers, Outcome, PendingOutcome, ProducerOptions,
     Publication,
 };
 
@@ -63,9 +64,14 @@ impl Producer {
         payload: PyBackedBytes,
         requires: Vec<TextOr<Bound<'_, Requirement>>>,
         after: Vec<Dependency<'_>>,
+        headers: Option<Bound<'_, PyMapping>>,
     ) -> PyResult<Operation> {
         // Copied: a runtime thread that drops a Python object takes a lock that a fork would inherit.
         let mut publication = Publication::new(subject, Bytes::copy_from_slice(&payload));
+        if let Some(headers) = headers {
+            let pairs: Vec<(String, String)> = headers.items()?.extract()?;
+            publication.headers = Headers::from_pairs(pairs).map_err(convert_error)?;
+        }
         for requirement in requires {
             publication.requires.push(requirement.to_requirement()?);
         }

@@ -1,10 +1,12 @@
 //! A subscription that threads and tasks can share, and its messages.
 
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Poll, ready};
+use std::time::SystemTime;
 
 use parking_lot::{Mutex, MutexGuard};
 use pyo3::prelude::*;
@@ -168,6 +170,17 @@ impl Message {
     #[getter]
     fn requires(&self) -> Vec<Requirement> {
         Requirement::wrap_all(self.inner.requires())
+    }
+
+    #[getter]
+    fn headers(&self) -> BTreeMap<&str, &str> {
+        self.inner.headers().iter().collect()
+    }
+
+    /// When the sending node claims to have signed it. `None` if it was sent before version 0.2.0.
+    #[getter]
+    fn timestamp(&self) -> Option<SystemTime> {
+        self.inner.timestamp()
     }
 
     /// Each access returns a copy.

@@ -10,7 +10,7 @@ use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 
 use crate::proto;
 
-/// The limit on the sum of a request's `messages`, `requires` and `after` entries. That many take
+/// The limit on the sum of a request's `messages`, `requires`, `headers` and `after` entries. That many take
 /// about as much memory as the largest encoded request.
 const MAX_PUBLISH_ENTRIES: usize = 65_536;
 
@@ -81,8 +81,13 @@ impl BoundedMessage for proto::PublishRequest {
         }
         let RequestLists { messages, after } = decode_valid_prefix(encoding);
         let MergedRequest { merged_messages } = decode_valid_prefix(encoding);
-        let entry_count = messages.len() + merged_messages.requires.len() + after.len();
-        check_limit(entry_count, MAX_PUBLISH_ENTRIES, "entries in messages, requires and after")
+        let PublicationLists { requires, headers } = merged_messages;
+        let entry_count = messages.len() + requires.len() + headers.len() + after.len();
+        check_limit(
+            entry_count,
+            MAX_PUBLISH_ENTRIES,
+            "entries in messages, requires, headers and after",
+        )
     }
 }
 
@@ -106,7 +111,7 @@ struct RequestLists {
     after: Vec<()>,
 }
 
-/// A view in which `messages` is singular, so that Protobuf concatenates their `requires`.
+/// A view in which `messages` is singular, so that Protobuf concatenates their lists.
 #[derive(Message)]
 struct MergedRequest {
     #[prost(message, required, tag = 3)]
@@ -117,6 +122,8 @@ struct MergedRequest {
 struct PublicationLists {
     #[prost(message, repeated, tag = 2)]
     requires: Vec<()>,
+    #[prost(message, repeated, tag = 4)]
+    headers: Vec<()>,
 }
 
 /// The full decoding fails no later than a view's, and its error names the field.

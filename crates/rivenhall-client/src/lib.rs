@@ -43,8 +43,9 @@ pub use publication::Publication;
 pub use rivenhall_api::Profile;
 pub use rivenhall_api::proto::{ConsumerStatus, GetStatusResponse as NodeStatus, RefusalReason};
 pub use rivenhall_protocol::{
-    Committee, ConsumerName, Cursor, Digest, EquivocationProof, InvalidInput, MessageCertificate,
-    MessageId, NodeId, ProducerName, Receipt, Requirement, Sequence, SubjectPattern,
+    Committee, ConsumerName, Cursor, Digest, EquivocationProof, Headers, InvalidInput,
+    MessageCertificate, MessageId, NodeId, ProducerName, Receipt, Requirement, Sequence,
+    SubjectPattern,
 };
 pub use subscriber::{DeliveredMessage, SubscribeOptions, Subscriber};
 

@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use rivenhall_api::proto;
-use rivenhall_protocol::{Cursor, Message, MessageId, ProducerName, Requirement};
+use rivenhall_protocol::{Cursor, Headers, Message, MessageId, ProducerName, Requirement};
 
-/// Above both the protobuf framing and the bookkeeping of one message or requirement, so that
+/// Above both the protobuf framing and the bookkeeping of one message, header or requirement, so that
 /// byte limits also hold for empty payloads.
 const OVERHEAD_BYTES: usize = 256;
 
@@ -13,6 +13,8 @@ pub struct Publication {
     /// Dot-separated tokens, such as `settlement.order`.
     pub subject: String,
     pub payload: Bytes,
+    /// They count toward the limit on the payload.
+    pub headers: Headers,
     /// Messages that every node delivers first, even if the publishing node lies (D5).
     pub requires: Vec<Requirement>,
     /// Messages that the publishing node must have delivered first. Not part of the content, so a
@@ -23,7 +25,18 @@ pub struct Publication {
 impl Publication {
     pub fn new(subject: impl Into<String>, payload: impl Into<Bytes>) -> Self {
         let (subject, payload) = (subject.into(), payload.into());
-        Self { subject, payload, requires: Vec::new(), after: Vec::new() }
+        Self {
+            subject,
+            payload,
+            headers: Headers::default(),
+            requires: Vec::new(),
+            after: Vec::new(),
+        }
+    }
+
+    #[must_use]
+    pub fn with_headers(self, headers: Headers) -> Self {
+        Self { headers, ..self }
     }
 
     #[must_use]
@@ -49,7 +62,13 @@ impl Publication {
     pub(crate) fn estimate_size_bytes(&self) -> usize {
         let requirement_sizes = (self.requires.iter())
             .map(|entry| OVERHEAD_BYTES + entry.firm.len() + entry.producer.as_str().len());
-        OVERHEAD_BYTES + self.subject.len() + self.payload.len() + requirement_sizes.sum::<usize>()
+        let header_bytes =
+            self.headers.size_bytes() + self.headers.iter_all().count() * OVERHEAD_BYTES;
+        OVERHEAD_BYTES
+            + self.subject.len()
+            + self.payload.len()
+            + header_bytes
+            + requirement_sizes.sum::<usize>()
     }
 
     pub(crate) fn to_message<'a>(
@@ -62,6 +81,7 @@ impl Publication {
             producer_sequence,
             subject: &self.subject,
             requires: self.requires.as_slice().into(),
+            headers: self.headers.as_borrowed(),
             payload: &self.payload,
         }
     }
@@ -71,6 +91,11 @@ impl Publication {
             subject: self.subject.clone(),
             requires: self.requires.iter().map(Into::into).collect(),
             payload: self.payload.clone(),
+            headers: self
+                .headers
+                .iter_all()
+                .map(|(key, value)| (key.into(), value.into()))
+                .collect(),
         }
     }
 }

@@ -81,7 +81,7 @@ fn get_value<T: Clone>(statement: &Signed<T>) -> T {
 impl BatchDraft {
     fn new(batch: &VerifiedBatch) -> Self {
         let messages = batch.messages().map(|message| {
-            let Message { producer, producer_sequence, subject, requires, payload } = message;
+            let Message { producer, producer_sequence, subject, requires, payload, .. } = message;
             (producer.into(), producer_sequence, subject.into(), requires.into(), payload.into())
         });
         let fields = HeaderFields::clone(batch.header());
@@ -188,7 +188,14 @@ impl Signer {
         let mut builder = BatchBuilder::default();
         for (producer, producer_sequence, subject, requires, payload) in &messages {
             let (producer_sequence, requires) = (*producer_sequence, requires.into());
-            let message = Message { producer, producer_sequence, subject, requires, payload };
+            let message = Message {
+                producer,
+                producer_sequence,
+                subject,
+                requires,
+                payload,
+                headers: Default::default(),
+            };
             builder.push(COMMITTEE.firm_name(fields.sender), &message);
         }
         Some(builder.sign(fields, &COMMITTEE, key))

@@ -34,7 +34,14 @@ fn create_batch(committee: &Committee, payload_sizes: &[usize], first_number: u6
     for (producer_sequence, &size_bytes) in (first_number..).zip(payload_sizes) {
         let (producer, subject) = ("settlement-gateway-1", "orders.new");
         let (requires, payload) = (Vec::new().into(), &vec![7; size_bytes]);
-        let message = Message { producer, producer_sequence, subject, requires, payload };
+        let message = Message {
+            producer,
+            producer_sequence,
+            subject,
+            requires,
+            payload,
+            headers: Default::default(),
+        };
         builder.push(committee.firm_name(sender), &message);
     }
     let fields = HeaderFields::new_child(committee, sender, None, Position::zeroed(NODE_COUNT));

@@ -53,6 +53,7 @@ impl Observer {
                     subject: "a",
                     requires,
                     payload: &[],
+                    headers: Default::default(),
                 };
                 builder.push(committee.firm_name(sender), &message);
             }

@@ -30,6 +30,7 @@ fn create_range(committee: &Committee, messages_per_batch: u64) -> Range {
                 subject: "orders",
                 requires: Vec::new().into(),
                 payload: &payload,
+                headers: Default::default(),
             };
             builder.push(committee.firm_name(SENDER), &message);
         }

@@ -322,6 +322,7 @@ impl Publisher {
             subject: "load",
             requires: Vec::new().into(),
             payload: &payload,
+            headers: Default::default(),
         };
         let fingerprint = message.compute_fingerprint(world.committee.firm_name(self.node));
         world.history.after_cursors.insert(fingerprint, Cursor::default());

@@ -222,6 +222,7 @@ fn sign_batch(
             subject: "orders",
             requires: Vec::new().into(),
             payload: &[1; 2000],
+            headers: Default::default(),
         };
         builder.push(committee.firm_name(fields.sender), &message);
     }

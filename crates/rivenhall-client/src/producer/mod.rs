@@ -80,7 +80,9 @@ impl Producer {
     /// Cancel-safe: a message is queued only if this future completes.
     pub async fn publish(&self, publication: Publication) -> PendingOutcome {
         let client = &self.shared.client;
-        client.resolve_payload_limit(publication.payload.len()).await;
+        client
+            .resolve_payload_limit(publication.payload.len() + publication.headers.size_bytes())
+            .await;
         client.resolve_sender(publication.after.iter().map(|id| id.sender.0.into()).max()).await;
         let mut size_bytes = publication.estimate_size_bytes();
         loop {

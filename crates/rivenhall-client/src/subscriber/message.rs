@@ -1,10 +1,13 @@
 //! A message as a subscriber returns it, and its decoding from a response.
 
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
 use bytes::Bytes;
 use bytestring::ByteString;
 use rivenhall_api::{decode_digest, proto};
 use rivenhall_protocol::{
-    Digest, InvalidInput, Message, MessageId, NodeId, RawMessage, Requirement, Sequence,
+    Digest, HeaderFields, Headers, InvalidInput, Message, MessageId, NodeId, RawMessage,
+    Requirement, Sequence,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,7 +19,9 @@ pub struct DeliveredMessage {
     fingerprint: Option<Digest>,
     subject: ByteString,
     requires: Vec<Requirement>,
+    headers: Headers,
     payload: Bytes,
+    timestamp_unix_ms: u64,
 }
 
 impl DeliveredMessage {
@@ -24,6 +29,7 @@ impl DeliveredMessage {
         message: proto::DeliveredMessage,
         sender: NodeId,
         firm: ByteString,
+        timestamp_unix_ms: u64,
     ) -> Result<Self, InvalidInput> {
         let requires = message.requires.into_iter().map(Requirement::try_from);
         let fingerprint =
@@ -36,7 +42,9 @@ impl DeliveredMessage {
             fingerprint: fingerprint.transpose()?,
             subject: decode_text("subject", message.subject)?,
             requires: requires.collect::<Result<_, _>>()?,
+            headers: Headers::from_all_pairs(message.headers)?,
             payload: message.payload,
+            timestamp_unix_ms,
         })
     }
 
@@ -67,6 +75,7 @@ impl DeliveredMessage {
             producer_sequence: self.producer_sequence,
             subject: &self.subject,
             requires: self.requires.as_slice().into(),
+            headers: self.headers.as_borrowed(),
             payload: &self.payload,
         };
         self.fingerprint.unwrap_or_else(|| message.compute_fingerprint(&self.firm))
@@ -78,6 +87,17 @@ impl DeliveredMessage {
 
     pub fn requires(&self) -> &[Requirement] {
         &self.requires
+    }
+
+    pub fn headers(&self) -> &Headers {
+        &self.headers
+    }
+
+    /// When the sending node claims to have signed the message. It never decreases for one sender, and
+    /// nobody can verify it. `None` for a message that was sent before version 0.2.0.
+    pub fn timestamp(&self) -> Option<SystemTime> {
+        let unix_ms = self.timestamp_unix_ms.min(HeaderFields::MAX_TIMESTAMP_UNIX_MS);
+        (unix_ms > 0).then(|| UNIX_EPOCH + Duration::from_millis(unix_ms))
     }
 
     /// Shares the buffer of the whole response. Copy a payload that you keep for long.
@@ -99,17 +119,21 @@ pub(super) fn decode_batch(
     sender: NodeId,
     output: &mut Vec<DeliveredMessage>,
 ) -> Result<(), InvalidInput> {
-    let firm = decode_text("firm", batch.firm)?;
+    let (firm, timestamp_unix_ms) = (decode_text("firm", batch.firm)?, batch.timestamp_unix_ms);
     for message in batch.messages {
-        output.push(DeliveredMessage::decode(message, sender, firm.clone())?);
+        output.push(DeliveredMessage::decode(message, sender, firm.clone(), timestamp_unix_ms)?);
     }
-    batch.runs.into_iter().try_for_each(|run| decode_run(run, sender, &firm, output))
+    batch
+        .runs
+        .into_iter()
+        .try_for_each(|run| decode_run(run, sender, &firm, timestamp_unix_ms, output))
 }
 
 fn decode_run(
     run: proto::MessageRun,
     sender: NodeId,
     firm: &ByteString,
+    timestamp_unix_ms: u64,
     output: &mut Vec<DeliveredMessage>,
 ) -> Result<(), InvalidInput> {
     let proto::MessageRun { first_sequence, message_count, encoding, fingerprints } = run;
@@ -136,7 +160,9 @@ fn decode_run(
             fingerprint: fingerprints.next().copied().map(Digest),
             subject: decode_text("subject", encoding.slice_ref(message.subject))?,
             requires: requires.collect::<Result<_, _>>()?,
+            headers: message.headers.to_shared(&encoding),
             payload: encoding.slice_ref(message.payload),
+            timestamp_unix_ms,
         });
     }
     if input.is_empty() {

@@ -26,6 +26,7 @@ pub(crate) fn create_response(
         messages,
         last_sequence,
         runs: Vec::new(),
+        timestamp_unix_ms: 0,
     };
     proto::SubscribeResponse { batches: vec![batch], waiting_for: None, ready: true }
 }

@@ -114,6 +114,7 @@ impl Fixture {
                     subject: "order",
                     requires,
                     payload: &[],
+                    headers: Default::default(),
                 },
             );
         }
@@ -193,8 +194,14 @@ async fn flooding_peer_exhausts_its_own_share_before_the_log_is_backlogged() {
         let (byte_share, mut parent) = (Arc::new(Semaphore::new(2)), None);
         for producer_sequence in 1..=batch_count {
             let (payload, requires) = (&vec![0; 1 << 20], Vec::new().into());
-            let message =
-                Message { producer: "p", producer_sequence, subject: "order", requires, payload };
+            let message = Message {
+                producer: "p",
+                producer_sequence,
+                subject: "order",
+                requires,
+                payload,
+                headers: Default::default(),
+            };
             let mut builder = BatchBuilder::default();
             builder.push(fixture.committee.firm_name(peer), &message);
             let fields = HeaderFields::new_child(

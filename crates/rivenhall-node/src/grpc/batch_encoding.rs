@@ -124,6 +124,9 @@ impl SelectedBatch<'_> {
         output.put_integer(1, sender.0.into());
         output.put_bytes(2, self.committee.firm_name(sender));
         output.put_integer(4, sequence.0);
+        if let Some(messages) = self.messages.as_ref().filter(|it| !it.runs.is_empty()) {
+            output.put_integer(6, messages.batch.header().timestamp_unix_ms);
+        }
     }
 }
 
@@ -221,6 +224,15 @@ impl Encode for DecodedMessage<'_> {
         output.put_bytes(5, message.subject);
         message.requirements().for_each(|requirement| output.put_message(6, &requirement));
         output.put_bytes(7, message.payload);
+        message.headers.iter_all().for_each(|pair| output.put_message(8, &pair));
+    }
+}
+
+/// An entry of a `map<string, string>`.
+impl Encode for (&str, &str) {
+    fn encode_fields(&self, output: &mut impl Output) {
+        output.put_bytes(1, self.0);
+        output.put_bytes(2, self.1);
     }
 }
 

@@ -15,7 +15,7 @@ use super::frame::Frame;
 use super::protobuf::{ByteCount, Output};
 
 /// Covers a batch's own fields except the firm's name, and those of the whole response.
-const ENVELOPE_BYTES: usize = 48;
+const ENVELOPE_BYTES: usize = 56;
 
 /// The sum of the subjects' sizes for each pattern that one response may try: a few milliseconds.
 const MAX_COMPARED_BYTES: usize = 4 << 20;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rivenhall_api::{MAX_DEPENDENCY_TIMEOUT, proto};
 use rivenhall_protocol::{
-    Committee, InvalidInput, MessageId, NodeId, ProducerName, Requirement, Submission,
+    Committee, Headers, InvalidInput, MessageId, NodeId, ProducerName, Requirement, Submission,
     SubmissionBuilder,
 };
 
@@ -75,7 +75,11 @@ impl RequestDecoder {
             self.caller.check_publish(&message.subject)?;
             let requires = message.requires.into_iter().map(Requirement::try_from);
             let requires = requires.collect::<Result<_, _>>()?;
-            Ok(builder.push(&message.subject, requires, &message.payload)?)
+            let headers = (!message.headers.is_empty())
+                .then(|| Headers::from_all_pairs(&message.headers))
+                .transpose()?;
+            let headers = headers.as_ref().map(Headers::as_borrowed).unwrap_or_default();
+            Ok(builder.push_with_headers(&message.subject, requires, headers, &message.payload)?)
         });
         let submission = builder.finish();
         let message_count = submission.as_ref().map_or(0, Submission::message_count);

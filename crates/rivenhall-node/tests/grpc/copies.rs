@@ -24,6 +24,7 @@ fn create_legacy_record(sender: NodeId, committee: &Committee, key: &SigningKey)
             subject: "settlement.order",
             requires: Vec::new().into(),
             payload: &number.to_string().into_bytes(),
+            headers: Default::default(),
         };
         builder.push(committee.firm_name(sender), &message);
     }

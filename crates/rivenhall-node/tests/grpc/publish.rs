@@ -27,6 +27,7 @@ async fn pipelined_requests_get_receipts_in_order() {
         subject: "settlement.order",
         requires: Vec::new().into(),
         payload: b"500",
+        headers: Default::default(),
     };
     let expected = Receipt {
         id: Some(create_id(0, 500)),

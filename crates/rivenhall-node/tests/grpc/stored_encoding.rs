@@ -50,6 +50,7 @@ async fn compare_encodings(client: &GrpcClient, random: &mut StdRng) {
         let expected = (start + 1..=end)
             .filter(|&it| subject.is_none_or(|subject| subject == get_subject(it)));
         assert_eq!(list_numbers(&results[1]), Vec::from_iter(expected));
+        assert!(results[0].iter().all(|it| it.headers.len() as u64 == it.producer_sequence % 4));
         assert!(results[0] == results[1], "round {round}");
     }
 }
@@ -65,6 +66,8 @@ async fn both_encodings_agree_for_any_cursor_filter_and_end_from_memory_and_from
                 vec![0; *[0, 100, 100, 2048, 2048, 9000, 70_000].choose(&mut random).unwrap()];
             random.fill_bytes(&mut payload);
             (message.subject, message.payload) = (get_subject(number).into(), payload.into());
+            message.headers =
+                (0..number % 4).map(|it| (format!("key-{it}"), "é".repeat(it as usize))).collect();
             let requirement_count = if number > 10 { number as usize % 3 } else { 0 };
             message.requires = vec![create_requirement("firm-0", "orders", 7); requirement_count];
         }

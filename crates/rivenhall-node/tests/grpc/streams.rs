@@ -1,6 +1,6 @@
 //! Minimal Publish and Subscribe clients, written from the comments in the schema.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use bytes::{Buf, Bytes};
@@ -22,6 +22,7 @@ pub(crate) fn create_request(producer: &str, numbers: RangeInclusive<u64>) -> Pu
         subject: "settlement.order".into(),
         requires: Vec::new(),
         payload: number.to_string().into(),
+        headers: Default::default(),
     };
     PublishRequest {
         producer: producer.into(),
@@ -213,11 +214,19 @@ fn decode_run(mut run: MessageRun) -> Vec<DeliveredMessage> {
     for sequence in (run.first_sequence..).take(run.message_count as usize) {
         let (producer, producer_sequence, subject) =
             (take_text(input), input.get_u64_le(), take_text(input));
-        let requires = Vec::from_iter((0..input.get_u8()).map(|_| Requirement {
+        let count_and_flag = input.get_u8();
+        let requires = Vec::from_iter((0..count_and_flag % 128).map(|_| Requirement {
             firm: take_string(input),
             producer: take_string(input),
             producer_sequence: input.get_u64_le(),
         }));
+        let header_bytes = if count_and_flag >= 128 { input.get_u16_le() } else { 0 };
+        let (pairs, mut headers) = (&mut input.split_to(header_bytes.into()), BTreeMap::new());
+        while !pairs.is_empty() {
+            let (key, value_bytes) = (take_string(pairs), pairs.get_u16_le());
+            headers
+                .insert(key, String::from_utf8(pairs.split_to(value_bytes.into()).into()).unwrap());
+        }
         let payload_bytes = input.get_u32_le();
         let payload = input.split_to(payload_bytes as usize);
         let fingerprint = run.fingerprints.split_to(run.fingerprints.len().min(32));
@@ -229,6 +238,7 @@ fn decode_run(mut run: MessageRun) -> Vec<DeliveredMessage> {
             subject,
             requires,
             payload,
+            headers,
         });
     }
     assert_eq!((run.encoding.len(), run.fingerprints.len()), (0, 0));

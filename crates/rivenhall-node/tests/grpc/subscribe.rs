@@ -20,6 +20,8 @@ async fn subscriber_of_another_firm_receives_every_field() {
     let expected = SubscribeResponse { ready: true, ..Default::default() };
     assert_eq!(subscription.read_response().await.unwrap(), expected);
 
+    let get_unix_ms = || std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let start_unix_ms = get_unix_ms();
     let call =
         publish_all(&cluster.connect_client(2).await, [create_request("orders", 1..=2)]).await;
     let messages = call.receipts.into_iter().map(|receipt| DeliveredMessage {
@@ -30,15 +32,20 @@ async fn subscriber_of_another_firm_receives_every_field() {
         subject: "settlement.order".into(),
         requires: Vec::new(),
         payload: receipt.producer_sequence.to_string().into(),
+        headers: Default::default(),
     });
+    let batches = subscription.read_response().await.unwrap().batches;
+    let timestamp_unix_ms = batches[0].timestamp_unix_ms;
+    assert!((start_unix_ms..=get_unix_ms()).contains(&timestamp_unix_ms));
     let expected = DeliveredBatch {
         sender: 2,
         firm: "firm-1".into(),
         messages: messages.collect(),
         last_sequence: 2,
         runs: Vec::new(),
+        timestamp_unix_ms,
     };
-    assert_eq!(subscription.read_response().await.unwrap().batches, [expected]);
+    assert_eq!(batches, [expected]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

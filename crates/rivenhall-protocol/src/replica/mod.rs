@@ -477,6 +477,7 @@ impl Replica {
     /// D1: moves the expiry time of unnamed producers forward. An idle node needs this too.
     pub fn handle_wall_clock(&mut self, now: Duration, unix_ms: u64) {
         self.freshness.prober.unix_ms = Some(unix_ms);
+        self.batcher.unix_ms = unix_ms;
         // An expiry cannot be undone, so a clock that is ahead of the peers' does not count.
         let peer_unix_ms = self.freshness.prober.compute_peer_unix_ms(self.state.committee());
         let unix_ms = unix_ms.min(peer_unix_ms.unwrap_or(u64::MAX));

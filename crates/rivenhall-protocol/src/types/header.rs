@@ -34,9 +34,17 @@ pub struct HeaderFields {
     pub producer_expiry_unix_ms: u64,
     /// For each chain, the height that is delivered before this batch.
     pub dependencies: Position,
-    /// It is the last field, so that a legacy header can omit it and keep its digest.
+    /// A legacy header omits this field and the next, and so keeps its digest.
     #[serde(skip_serializing_if = "BatchKind::is_legacy", deserialize_with = "deserialize_kind")]
     pub kind: BatchKind,
+    /// The signer's clock when it sealed the batch's messages, or the parent's value if that is
+    /// higher. It is 0 in a legacy header. Nobody can verify it, so no other rule may use it.
+    #[serde(skip_serializing_if = "is_zero", deserialize_with = "crate::deserialize_trailer")]
+    pub timestamp_unix_ms: u64,
+}
+
+fn is_zero(value: &u64) -> bool {
+    *value == 0
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +93,9 @@ impl HeaderFields {
     /// O7: the expiry time of a closing batch, after which its chain can use no producer.
     pub const CLOSING_EXPIRY_UNIX_MS: u64 = u64::MAX;
 
+    /// The end of the year 9999, which is the last that RFC 3339 can express.
+    pub const MAX_TIMESTAMP_UNIX_MS: u64 = 253_402_300_799_999;
+
     /// The header of an empty batch that extends `parent`, or starts the chain of `sender`.
     pub fn new_child(
         committee: &Committee,
@@ -109,6 +120,7 @@ impl HeaderFields {
             producer_expiry_unix_ms: get_producer_expiry(parent),
             dependencies,
             kind: BatchKind::Regular,
+            timestamp_unix_ms: get_timestamp(parent),
         }
     }
 
@@ -184,6 +196,7 @@ impl HeaderFields {
         check(self.dependencies.chain_count() == committee.size(), "wrong dependency count")?;
         check(self.dependencies[self.sender] < self.height, "it depends on itself")?;
         check((1..u64::MAX / 2).contains(&self.first_sequence.0), "first_sequence out of range")?;
+        check(self.timestamp_unix_ms <= Self::MAX_TIMESTAMP_UNIX_MS, "timestamp out of range")?;
         check(!self.is_control() || self.message_count == 0, "a control batch has a message")?;
         check(!self.is_legacy() || committee.has_legacy_history(), "it has a legacy format")?;
         check(self.message_count as usize <= limits.max_batch_messages, "too many messages")?;
@@ -216,6 +229,7 @@ impl HeaderFields {
             self.producer_expiry_unix_ms >= get_producer_expiry(parent),
             "producer_expiry_unix_ms is below the parent's",
         )?;
+        check(self.timestamp_unix_ms >= get_timestamp(parent), "timestamp below the parent's")?;
         check(
             parent.is_none_or(|parent| parent.dependencies.is_within(&self.dependencies)),
             "a dependency is below the parent's",
@@ -225,6 +239,10 @@ impl HeaderFields {
 
 fn get_next_sequence(parent: Option<&Header>) -> Sequence {
     Sequence(parent.map_or(0, |parent| parent.last_sequence().0) + 1)
+}
+
+fn get_timestamp(header: Option<&Header>) -> u64 {
+    header.map_or(0, |header| header.timestamp_unix_ms)
 }
 
 pub(crate) fn get_producer_expiry(header: Option<&Header>) -> u64 {

@@ -11,6 +11,7 @@ use crate::crypto::simd_hash;
 use crate::crypto::{Digest, Domain};
 use crate::membership::committee::Committee;
 use crate::types::error::InvalidInput;
+use crate::types::message_headers::Headers;
 use crate::types::names::{MAX_NAME_BYTES, Requirement, validate_producer_name};
 use crate::types::subject::validate_subject;
 
@@ -20,7 +21,11 @@ pub const MAX_REQUIREMENTS: usize = 64;
 /// Fits a signed 64-bit integer in Java and SQL, and leaves space to add counts without overflow.
 pub const MAX_PRODUCER_SEQUENCE: u64 = i64::MAX as u64;
 
-/// The most bytes that a message's encoding adds to its payload.
+/// Set in the count of requirements if headers follow them. A message without headers thereby has the
+/// encoding and the fingerprint that it had in the releases without them.
+const HEADERS_FLAG: u8 = 0x80;
+
+/// The most bytes that a message's encoding adds to its payload and headers.
 pub(crate) const MAX_METADATA_BYTES: usize =
     (1 + MAX_REQUIREMENTS) * (2 * (1 + MAX_NAME_BYTES) + 8) + 1 + 4;
 
@@ -30,6 +35,7 @@ pub struct Message<'a> {
     pub producer_sequence: u64,
     pub subject: &'a str,
     pub requires: Cow<'a, [Requirement]>,
+    pub headers: Headers<&'a [u8]>,
     pub payload: &'a [u8],
 }
 
@@ -55,15 +61,22 @@ impl<'a> Message<'a> {
             let rule = format!("expected 1 to {MAX_PRODUCER_SEQUENCE}");
             return Err(InvalidInput::new("producer sequence", self.producer_sequence, rule));
         }
-        if self.payload.len() > max_payload_bytes {
-            let rule = format!("the payload is too large; the limit is {max_payload_bytes} bytes");
-            return Err(InvalidInput::new("payload size", self.payload.len(), rule));
+        self.headers.validate()?;
+        if self.count_limited_bytes() > max_payload_bytes {
+            let name = if self.headers.is_empty() { "payload" } else { "payload with its headers" };
+            let rule = format!("the {name} is too large; the limit is {max_payload_bytes} bytes");
+            return Err(InvalidInput::new("payload size", self.count_limited_bytes(), rule));
         }
         if self.requires.len() > MAX_REQUIREMENTS {
             let rule = format!("the limit is {MAX_REQUIREMENTS} entries");
             return Err(InvalidInput::new("requires count", self.requires.len(), rule));
         }
         self.requires.iter().try_for_each(|requirement| requirement.validate(committee))
+    }
+
+    /// The size that `max_payload_bytes` limits.
+    pub(crate) fn count_limited_bytes(&self) -> usize {
+        self.payload.len() + self.headers.size_bytes()
     }
 
     /// The hash that identifies a valid message of `firm`, whichever node sends it.
@@ -90,11 +103,16 @@ impl<'a> Message<'a> {
         put_text(output, self.producer);
         output.put_u64_le(self.producer_sequence);
         put_text(output, self.subject);
-        output.put_u8(self.requires.len() as u8);
+        let flag = if self.headers.is_empty() { 0 } else { HEADERS_FLAG };
+        output.put_u8(self.requires.len() as u8 | flag);
         for requirement in self.requires.iter() {
             put_text(output, &requirement.firm);
             put_text(output, requirement.producer.as_str());
             output.put_u64_le(requirement.producer_sequence);
+        }
+        if !self.headers.is_empty() {
+            output.put_u16_le(self.headers.encoding().len() as u16);
+            output.put_slice(self.headers.encoding());
         }
     }
 
@@ -113,6 +131,7 @@ pub struct RawMessage<'a> {
     pub producer_sequence: u64,
     pub subject: &'a [u8],
     requires: &'a [u8],
+    pub headers: Headers<&'a [u8]>,
     pub payload: &'a [u8],
 }
 
@@ -142,15 +161,21 @@ impl<'a> RawMessage<'a> {
         let producer = take_name(input)?;
         let producer_sequence = input.try_get_u64_le().ok()?;
         let subject = take_name(input)?;
-        let (requirement_count, remainder) = (input.try_get_u8().ok()?, *input);
-        for _ in 0..requirement_count {
+        let (count_and_flag, remainder) = (input.try_get_u8().ok()?, *input);
+        for _ in 0..count_and_flag & !HEADERS_FLAG {
             take_requirement(input)?;
         }
         let requires = &remainder[..remainder.len() - input.len()];
+        let mut headers = Headers::default();
+        if count_and_flag & HEADERS_FLAG != 0 {
+            // With a size of 0, the message would have a second encoding.
+            let size_bytes = input.try_get_u16_le().ok().filter(|&size| size > 0)?;
+            headers = Headers::from_encoding(input.split_off(..usize::from(size_bytes))?);
+        }
         let payload_bytes = input.try_get_u32_le().ok()? as usize;
         let payload = input.split_off(..payload_bytes)?;
         let encoding = &start[..start.len() - input.len()];
-        Some(Self { encoding, producer, producer_sequence, subject, requires, payload })
+        Some(Self { encoding, producer, producer_sequence, subject, requires, headers, payload })
     }
 
     pub fn requirements(&self) -> impl Iterator<Item = RawRequirement<'a>> {
@@ -170,6 +195,7 @@ impl<'a> RawMessage<'a> {
             producer_sequence: self.producer_sequence,
             subject: str::from_utf8(self.subject).ok()?,
             requires: requires.into(),
+            headers: self.headers,
             payload: self.payload,
         })
     }

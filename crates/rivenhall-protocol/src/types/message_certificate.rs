@@ -10,6 +10,7 @@ use crate::types::certificate::{Certificate, VerifiedCertificate};
 use crate::types::error::{PeerFault, ensure};
 use crate::types::ids::{MessageId, Sequence};
 use crate::types::message::{Message, hash_payload};
+use crate::types::message_headers::Headers;
 use crate::types::names::Requirement;
 use crate::wire::codec;
 
@@ -35,6 +36,9 @@ pub struct MessageCertificate {
     /// From the message's leaf to the body digest of the first header in `batch`.
     pub path: Vec<Digest>,
     pub batch: Certificate,
+    /// It is the last field, so that a certificate without any can omit it.
+    #[serde(default, skip_serializing_if = "Headers::is_empty")]
+    pub headers: Headers,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -80,6 +84,7 @@ impl MessageCertificate {
             salt: Digest(salts[index]),
             path: tree.get_path(index),
             batch: certificate.clone(),
+            headers: message.headers.into_owned(),
         })
     }
 
@@ -113,9 +118,10 @@ impl MessageCertificate {
             producer_sequence: self.producer_sequence,
             subject: &self.subject,
             requires: self.requires.as_slice().into(),
+            headers: self.headers.as_borrowed(),
             payload: &[],
         };
-        message.validate(committee)?;
+        message.validate_publish(committee)?;
         let fingerprint = message.compute_detached_fingerprint(&self.firm, self.payload_digest);
         check(fingerprint == self.fingerprint, "fingerprint does not match the message fields")?;
         let leaf = hash_leaf(self.salt, fingerprint);

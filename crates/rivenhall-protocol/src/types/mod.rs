@@ -20,6 +20,7 @@ pub(crate) mod legacy;
 pub(crate) mod maintenance;
 pub(crate) mod message;
 pub(crate) mod message_certificate;
+pub(crate) mod message_headers;
 pub(crate) mod names;
 pub(crate) mod opening;
 pub(crate) mod outline;

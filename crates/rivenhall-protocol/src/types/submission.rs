@@ -12,6 +12,7 @@ use crate::types::cursor::Cursor;
 use crate::types::error::InvalidInput;
 use crate::types::ids::NodeId;
 use crate::types::message::{FingerprintBatch, Message};
+use crate::types::message_headers::Headers;
 use crate::types::names::{ProducerName, Requirement};
 use crate::types::output::ClientId;
 
@@ -67,12 +68,24 @@ impl<'a> SubmissionBuilder<'a> {
         requires: Vec<Requirement>,
         payload: &[u8],
     ) -> Result<(), InvalidInput> {
+        self.push_with_headers(subject, requires, Headers::default(), payload)
+    }
+
+    /// Like [`Self::push`].
+    pub fn push_with_headers(
+        &mut self,
+        subject: &str,
+        requires: Vec<Requirement>,
+        headers: Headers<&[u8]>,
+        payload: &[u8],
+    ) -> Result<(), InvalidInput> {
         let message = Message {
             producer: self.submission.producer.as_str(),
             producer_sequence: self.submission.first_number
                 + self.submission.message_count() as u64,
             subject,
             requires: requires.into(),
+            headers,
             payload,
         };
         message.validate_publish(self.committee)?;
@@ -81,7 +94,8 @@ impl<'a> SubmissionBuilder<'a> {
         message.encode(&mut self.encoding);
         self.submission.messages.push_back(SubmittedMessage {
             size_bytes: self.encoding.len() - offset,
-            payload_bytes: payload.len(),
+            payload_bytes: payload.len() as u32,
+            limited_bytes: message.count_limited_bytes() as u32,
             fingerprint: Digest::default(),
             requires: message.requires.into_owned(),
         });
@@ -93,7 +107,10 @@ impl<'a> SubmissionBuilder<'a> {
         let (messages, mut offset) = (&mut self.submission.messages, 0);
         let mut batch = FingerprintBatch::with_capacity(messages.len());
         for message in &*messages {
-            batch.push(&self.encoding[offset..][..message.size_bytes], message.payload_bytes);
+            batch.push(
+                &self.encoding[offset..][..message.size_bytes],
+                message.payload_bytes as usize,
+            );
             offset += message.size_bytes;
         }
         for (fingerprint, message) in batch.compute_fingerprints(self.firm).zip(messages) {
@@ -126,7 +143,9 @@ pub struct Submission {
 pub(crate) struct SubmittedMessage {
     pub(crate) size_bytes: usize,
     pub(crate) requires: Vec<Requirement>,
-    pub(crate) payload_bytes: usize,
+    payload_bytes: u32,
+    /// The size that `max_payload_bytes` limits.
+    pub(crate) limited_bytes: u32,
     /// Set by [`SubmissionBuilder::finish`].
     fingerprint: Digest,
 }

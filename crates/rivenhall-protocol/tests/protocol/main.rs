@@ -21,6 +21,7 @@ mod harness;
 mod legacy_acks;
 mod limits;
 mod membership;
+mod message_headers;
 mod obstruction;
 mod openings;
 mod producers;

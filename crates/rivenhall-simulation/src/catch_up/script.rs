@@ -45,6 +45,7 @@ impl<'a> Script<'a> {
             subject: "load",
             requires: Vec::new().into(),
             payload: &self.payload[..self.payload.len() / chain.index()],
+            headers: Default::default(),
         }
     }
 

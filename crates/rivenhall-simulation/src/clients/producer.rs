@@ -218,6 +218,7 @@ fn create_instruction(world: &mut World, index: usize) {
         subject: SUBJECT,
         requires: requires.as_slice().into(),
         payload: &payload,
+        headers: Default::default(),
     };
     let fingerprint = message.compute_fingerprint(&producer.firm);
     let mut after = Cursor::default();

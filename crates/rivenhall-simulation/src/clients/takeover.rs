@@ -116,6 +116,7 @@ fn submit_numbers(world: &mut World, index: usize, stream: Stream, numbers: Rang
             subject: SUBJECT,
             requires: [].as_slice().into(),
             payload: &payload,
+            headers: Default::default(),
         };
         let fingerprint = message.compute_fingerprint(world.committee.firm_name(node));
         world.history.after_cursors.insert(fingerprint, Cursor::default());

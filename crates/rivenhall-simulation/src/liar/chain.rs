@@ -203,6 +203,7 @@ impl ChainForger {
             subject: "liar",
             requires: requires.into(),
             payload: &[],
+            headers: Default::default(),
         };
         self.insert_batch(Position::ZERO, &[message], context);
     }

@@ -101,6 +101,7 @@ fn send_flood(peer: NodeId, own_height: Height, context: &mut Context) {
         subject: "liar",
         requires: Vec::new().into(),
         payload: &payload,
+        headers: Default::default(),
     }];
     for _ in 0..FLOOD_BATCH_COUNT {
         let mut dependencies = vec![context.draw_height_above(own_height); committee.size()];

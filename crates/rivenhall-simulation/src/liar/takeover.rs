@@ -143,6 +143,7 @@ fn send_message_as_sibling(handover: &Header, context: &mut Context) {
         subject: "liar",
         requires: Vec::new().into(),
         payload: &[],
+        headers: Default::default(),
     };
     let batch = sign_batch(fields, &[message], 0, context);
     context.peer_ids().for_each(|peer| context.send_batch(peer, &batch));

@@ -21,6 +21,7 @@ fn sign_first_batch(committee: &Committee) -> PeerMessage {
         subject: "orders",
         requires: Vec::new().into(),
         payload: b"pay 100",
+        headers: Default::default(),
     };
     let mut builder = BatchBuilder::default();
     builder.push(committee.firm_name(LIAR), &message);

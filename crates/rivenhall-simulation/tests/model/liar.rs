@@ -80,6 +80,7 @@ impl Liar {
                     subject: "s",
                     requires,
                     payload,
+                    headers: Default::default(),
                 };
                 builder.push(COMMITTEE.firm_name(CHAIN), &message);
                 let batch =

@@ -98,6 +98,7 @@ fn create_batch_record(payload: &[u8]) -> Record {
         subject: SUBJECT,
         requires: Vec::new().into(),
         payload,
+        headers: Default::default(),
     };
     let mut builder = BatchBuilder::default();
     builder.push(COMMITTEE.firm_name(NODE), &message);

@@ -61,6 +61,7 @@ impl LegacyBatch {
                 subject: SUBJECT,
                 requires: Vec::new().into(),
                 payload: &(self.create_payload)(number),
+                headers: Default::default(),
             };
             builder.push(committee.firm_name(self.sender), &message);
         }

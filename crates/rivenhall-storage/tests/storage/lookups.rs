@@ -151,6 +151,7 @@ fn compute_fingerprint(producer_sequence: u64, payload: &[u8]) -> Digest {
         subject: SUBJECT,
         requires: Vec::new().into(),
         payload,
+        headers: Default::default(),
     }
     .compute_fingerprint(COMMITTEE.firm_name(NODE))
 }

@@ -261,7 +261,14 @@ impl RandomHistory {
             let (producer_sequence, requires) = (number, requires.into());
             builder.push(
                 firm,
-                &Message { producer, producer_sequence, subject: SUBJECT, requires, payload: &[] },
+                &Message {
+                    producer,
+                    producer_sequence,
+                    subject: SUBJECT,
+                    requires,
+                    payload: &[],
+                    headers: Default::default(),
+                },
             );
             let id = create_id(node.0, fields.first_sequence.0 + messages.len() as u64);
             messages.push((id, instruction));

@@ -69,7 +69,16 @@ impl Generator {
         let requires = Vec::from_iter(cancels.map(|order| self.create_requirement(order)));
         let instruction = Instruction { account, cancels, ..instruction };
         let offer = recorder.create_offer(&subject, instruction, &self.causal_past, size_bytes);
-        (offer.number, Publication { subject, payload: offer.payload.into(), requires, after })
+        (
+            offer.number,
+            Publication {
+                subject,
+                payload: offer.payload.into(),
+                requires,
+                after,
+                headers: Default::default(),
+            },
+        )
     }
 
     /// Returns the `after` that covers the new causal past. Later messages need not repeat it,

@@ -77,6 +77,7 @@ fn verify_certificate(
         format!("Producer sequence:\t{}", certificate.producer_sequence),
         format!("Subject:\t{}", certificate.subject),
         format!("Requires:\t{}", if requires.is_empty() { "-".into() } else { requires.join(" ") }),
+        format!("Headers:\t{:?}", certificate.headers),
         format!("Fingerprint:\t{}", certificate.fingerprint),
         format!("Committee:\t{}", certificate.committee_digest),
         format!("Epoch:\t{}", committee.epoch()),

@@ -14,8 +14,8 @@ use rivenhall_client::{
     Client, PendingOutcome, Producer, ProducerOptions, Publication, PublishError,
 };
 use rivenhall_protocol::{
-    Digest, InvalidInput, Limits, MessageId, NodeId, ProducerName, Receipt, Requirement, Sequence,
-    validate_subject,
+    Digest, Headers, InvalidInput, Limits, MessageId, NodeId, ProducerName, Receipt, Requirement,
+    Sequence, validate_subject,
 };
 use rustix::fs::{OFlags, fcntl_getfl};
 use serde::Serialize;
@@ -59,6 +59,9 @@ pub(crate) struct Arguments {
     /// A producer's message that every node delivers first, even if the sender lies (repeatable)
     #[arg(long, value_name = "FIRM/PRODUCER/N")]
     requires: Vec<Requirement>,
+    /// A text pair that every message of this command carries (repeatable)
+    #[arg(long = "header", value_name = "KEY=VALUE", value_parser = parse_header)]
+    headers: Vec<(String, String)>,
     /// How long to retry without a receipt [default: 30s, and 5s for --after and --requires]
     #[arg(long, value_name = "DURATION", value_parser = parse_timeout)]
     timeout: Option<Duration>,
@@ -103,6 +106,7 @@ pub(super) async fn run(arguments: Arguments) -> Result<()> {
     if arguments.files.iter().any(|path| is_stdin(path)) {
         open_stdin().context("cannot read standard input")?;
     }
+    let headers = Headers::from_pairs(arguments.headers.clone())?;
     let output = JsonLineWriter::new()?;
     let client = arguments.profile.connect_client().await?;
     let options = arguments.create_producer_options(client.node_ids().len());
@@ -110,7 +114,7 @@ pub(super) async fn run(arguments: Arguments) -> Result<()> {
 
     let arguments = Arc::new(arguments);
     let (sender, receiver) = mpsc::channel(MAX_PENDING_MESSAGES);
-    let queueing = queue_messages(arguments.clone(), producer, client, sender);
+    let queueing = queue_messages(arguments.clone(), headers, producer, client, sender);
     let reader = tokio::task::spawn_blocking(|| Handle::current().block_on(queueing));
     print_receipts(&arguments, receiver, output).await?;
     // An input error is reported after the receipts of the messages before it.
@@ -120,6 +124,7 @@ pub(super) async fn run(arguments: Arguments) -> Result<()> {
 /// Blocks on its input, so it needs a thread of its own.
 async fn queue_messages(
     arguments: Arc<Arguments>,
+    headers: Headers,
     producer: Producer,
     client: Client,
     outcomes: mpsc::Sender<(Position, PendingOutcome)>,
@@ -154,6 +159,7 @@ async fn queue_messages(
             let publication = Publication {
                 subject: arguments.subject.clone(),
                 payload: payload.into(),
+                headers: headers.clone(),
                 requires: arguments.requires.clone(),
                 after: arguments.after.clone(),
             };
@@ -230,6 +236,11 @@ impl Arguments {
 
 fn parse_subject(subject: &str) -> Result<String, InvalidInput> {
     validate_subject(subject).map(|()| subject.to_owned())
+}
+
+fn parse_header(pair: &str) -> Result<(String, String), InvalidInput> {
+    let create_error = || InvalidInput::new("header", pair, "expected KEY=VALUE");
+    pair.split_once('=').map(|(key, value)| (key.into(), value.into())).ok_or_else(create_error)
 }
 
 fn is_stdin(path: &Path) -> bool {

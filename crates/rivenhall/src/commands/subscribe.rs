@@ -1,5 +1,6 @@
 //! `rivenhall subscribe`: prints delivered messages as JSON lines.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -74,6 +75,8 @@ struct MessageLine<'a> {
     fingerprint: Digest,
     subject: &'a str,
     requires: Vec<String>,
+    headers: BTreeMap<&'a str, &'a str>,
+    timestamp: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     payload: Option<&'a str>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -95,6 +98,10 @@ impl<'a> MessageLine<'a> {
             fingerprint: message.fingerprint(),
             subject: message.subject(),
             requires: message.requires().iter().map(ToString::to_string).collect(),
+            headers: message.headers().iter().collect(),
+            timestamp: message
+                .timestamp()
+                .map(|time| humantime::format_rfc3339_millis(time).to_string()),
             payload,
             payload_base64: payload.is_none().then(|| BASE64_STANDARD.encode(message.payload())),
             cursor,

@@ -1,23 +1,33 @@
 //! `rivenhall subscribe`: the line format, cursors, filters and how it ends.
 
+use std::time::SystemTime;
+
 use serde_json::json;
 
 use crate::cluster::{Cluster, NODE_COUNT, Workspace};
-use crate::process::{FAILED, INVALID_ARGUMENTS, get_column};
+use crate::process::{FAILED, INVALID_ARGUMENTS, REFUSED, get_column};
 
 #[tokio::test]
 async fn live_messages_are_printed_until_standard_output_closes() {
+    let start_time = SystemTime::now();
     let cluster = Cluster::start().await;
     let mut subscriber = cluster.spawn("subscribe --profile firm-1/client.toml");
-    let receipts =
-        cluster.publish("node-1", "--producer payments", "\"€\"\n").await.expect_json_lines();
+    let receipts = cluster
+        .publish("node-1", "--producer payments --header b=x=€ --header a=", "\"€\"\n")
+        .await
+        .expect_json_lines();
     let message = subscriber.read_json_line().await;
     let expected = json!({
         "id": "1:1", "sender": 1, "sequence": 1, "firm": "firm-0", "producer": "payments",
         "producer_sequence": 1, "fingerprint": receipts[0]["fingerprint"], "subject": "test",
+        "headers": {"a": "", "b": "x=€"}, "timestamp": message["timestamp"],
         "requires": [], "payload": "\"€\"\n", "cursor": message["cursor"].as_str().unwrap(),
     });
     assert_eq!(message, expected);
+    let timestamp = humantime::parse_rfc3339(message["timestamp"].as_str().unwrap()).unwrap();
+    assert!((start_time..SystemTime::now()).contains(&timestamp));
+    let retry = cluster.publish("node-1", "--producer payments --header a=", "\"€\"\n").await;
+    retry.expect_failure(REFUSED, &["SEQUENCE_CONFLICT"]);
 
     subscriber.close_stdout();
     cluster.publish("node-1", "", "unread").await.expect_success();

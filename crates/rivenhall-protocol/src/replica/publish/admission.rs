@@ -82,6 +82,13 @@ impl<'a> Draft<'a> {
         }
     }
 
+    /// A clock that has stepped back leaves the parent's timestamp.
+    pub(crate) fn with_timestamp(mut self, unix_ms: u64) -> Self {
+        let unix_ms = unix_ms.min(HeaderFields::MAX_TIMESTAMP_UNIX_MS);
+        self.fields.timestamp_unix_ms = self.fields.timestamp_unix_ms.max(unix_ms);
+        self
+    }
+
     /// G4: messages beyond `max_bytes` wait for disk space.
     pub(crate) fn limit_body(&mut self, max_bytes: usize) {
         self.max_body_bytes = self.max_body_bytes.min(max_bytes);
@@ -242,7 +249,7 @@ impl<'a> Draft<'a> {
         let mut body_bytes = self.builder.body_bytes();
         for (index, message) in submission.messages.iter().enumerate() {
             // M1: the limit may have fallen since the message was validated.
-            if message.payload_bytes > max_payload_bytes {
+            if message.limited_bytes as usize > max_payload_bytes {
                 return (index, Some(RefusalReason::PayloadTooLarge { max_payload_bytes }));
             }
             let (producer, number) = (&submission.producer, submission.first_number + index as u64);

@@ -93,6 +93,8 @@ pub(crate) struct Batcher {
     /// When the throttle first held back messages since `run_queue` was last empty.
     throttled_since: Option<Duration>,
     is_striping: bool,
+    /// The last reading of the wall clock.
+    pub(crate) unix_ms: u64,
     drafted_at: Duration,
     next_draft_at: Duration,
     empty_batch_at: Option<Duration>,
@@ -376,7 +378,7 @@ impl Batcher {
             if draft.is_empty() && (is_full || self.empty_batch_at.is_none_or(|time| now < time)) {
                 return;
             }
-            let batch = Arc::new(draft.seal(key));
+            let batch = Arc::new(draft.with_timestamp(self.unix_ms).seal(key));
             // D5: a message of this node's own chain can be required before it is delivered.
             let (header, runs) = (batch.header(), &batch.summary.runs);
             self.wake_sessions(self.wait_list.list_satisfied(state.committee(), header, runs));

@@ -17,6 +17,7 @@ pub(crate) fn create_message<'a>(producer: &'a str, number: u64, payload: &'a st
         subject: "orders",
         requires: Vec::new().into(),
         payload: payload.as_bytes(),
+        headers: Default::default(),
     }
 }
 
