@@ -45,7 +45,7 @@ impl Draft {
                 (*ack.progress).clone(),
             ),
             PeerMessage::Certificate(certificate) => {
-                let headers = certificate.headers.iter().map(|it| HeaderFields::clone(it));
+                let headers = certificate.headers.iter().map(|it| copy_fields(it));
                 Self::Certificate(headers.collect(), certificate.acks.clone())
             }
             PeerMessage::RangeResponse(RangeResponse::Whole(range)) => {
@@ -53,14 +53,14 @@ impl Draft {
                 Self::Range(batches.collect(), range.to_range().proof.certificate.acks)
             }
             PeerMessage::Evidence(evidence) => {
-                Self::Evidence(evidence.headers().each_ref().map(get_value))
+                Self::Evidence(evidence.headers().each_ref().map(|it| copy_fields(it)))
             }
             PeerMessage::Recovery(RecoveryMessage::Announcement(announcement)) => {
                 Self::Announcement(get_value(&announcement))
             }
             PeerMessage::Recovery(RecoveryMessage::Response { statements, .. }) => Self::Response(
                 statements.ack.as_ref().map(get_value),
-                statements.header.as_ref().map(get_value),
+                statements.header.as_ref().map(|it| copy_fields(it)),
                 statements.announcements.iter().map(get_value).collect(),
             ),
             PeerMessage::Snapshot(message) => match Arc::unwrap_or_clone(message) {
@@ -78,13 +78,18 @@ fn get_value<T: Clone>(statement: &Signed<T>) -> T {
     T::clone(statement)
 }
 
+/// A timestamp of 0 has no encoding, so it would decode only at the end of a draft.
+fn copy_fields(fields: &HeaderFields) -> HeaderFields {
+    HeaderFields { timestamp_unix_ms: fields.timestamp_unix_ms.max(1), ..fields.clone() }
+}
+
 impl BatchDraft {
     fn new(batch: &VerifiedBatch) -> Self {
         let messages = batch.messages().map(|message| {
             let Message { producer, producer_sequence, subject, requires, payload, .. } = message;
             (producer.into(), producer_sequence, subject.into(), requires.into(), payload.into())
         });
-        let fields = HeaderFields::clone(batch.header());
+        let fields = copy_fields(batch.header());
         let opening = fields.is_opening().then(|| postcard::from_bytes(batch.body()).unwrap());
         let token_changes =
             fields.is_control().then(|| postcard::from_bytes(batch.body()).unwrap());

@@ -1,11 +1,13 @@
 //! The index of one segment, in memory and as a file: record offsets and delivery records.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::replace;
+use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use rivenhall_protocol::{
-    Delivery, DuplicateRun, LogIndex, MessageId, NodeId, ProducerRun, Record,
+    Delivery, DuplicateRun, LogIndex, MessageId, NodeId, ProducerRun, Record, deserialize_trailer,
 };
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +47,27 @@ pub(crate) struct IndexedDelivery {
     pub(crate) delivery: Arc<Delivery>,
 }
 
+/// The `delivered_unix_ms` of a list of deliveries. It follows their encoding, except in released files.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct DeliveryTimes(#[serde(deserialize_with = "deserialize_trailer")] Vec<i64>);
+
+impl DeliveryTimes {
+    /// Each is stored as its difference from the previous one.
+    pub(crate) fn new(deliveries: &[IndexedDelivery]) -> Self {
+        let mut previous = 0;
+        let times = deliveries.iter().map(|entry| entry.delivery.delivered_unix_ms);
+        Self(times.map(|it| it.wrapping_sub(replace(&mut previous, it)).cast_signed()).collect())
+    }
+
+    pub(crate) fn restore_times(self, deliveries: &mut [IndexedDelivery]) {
+        let mut unix_ms = 0_u64;
+        for (entry, difference) in deliveries.iter_mut().zip(self.0) {
+            unix_ms = unix_ms.wrapping_add_signed(difference);
+            Arc::make_mut(&mut entry.delivery).delivered_unix_ms = unix_ms;
+        }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct RunKey {
     producer: ProducerHash,
@@ -72,6 +95,7 @@ pub(crate) struct SegmentIndex {
     positions_with_duplicates: Vec<u32>,
     runs: BTreeSet<RunKey>,
     max_run_length: u32,
+    latest_unix_ms: u64,
 }
 
 impl SegmentIndex {
@@ -89,6 +113,7 @@ impl SegmentIndex {
             positions_with_duplicates: Vec::new(),
             runs: BTreeSet::new(),
             max_run_length: 0,
+            latest_unix_ms: 0,
         }
     }
 
@@ -133,6 +158,7 @@ impl SegmentIndex {
             });
             self.max_run_length = self.max_run_length.max(run.count);
         }
+        self.latest_unix_ms = self.latest_unix_ms.max(entry.delivery.delivered_unix_ms);
         self.entries.deliveries.push(entry);
     }
 
@@ -219,7 +245,7 @@ impl SegmentIndex {
             segment_bytes: self.get_end().offset,
             progress,
             oldest_reference: self.references().first().copied(),
-            finished_unix_ms: None,
+            latest_unix_ms: NonZeroU64::new(self.latest_unix_ms),
             first_duplicates: first_duplicates.into_values().collect(),
             producers: self.build_producer_filter(),
         }
@@ -248,7 +274,8 @@ impl SegmentIndex {
     pub(crate) fn encode_file(&self, summary: &SegmentSummary) -> Vec<u8> {
         let salt = &self.salt;
         let summary = Envelope { magic: SUMMARY_MAGIC, salt }.encode_value(summary);
-        [summary, Envelope { magic: ENTRIES_MAGIC, salt }.encode_value(&self.entries)].concat()
+        let entries = (&self.entries, DeliveryTimes::new(&self.entries.deliveries));
+        [summary, Envelope { magic: ENTRIES_MAGIC, salt }.encode_value(&entries)].concat()
     }
 
     /// Returns `None` if the file and its copy are missing or damaged.
@@ -272,9 +299,11 @@ impl SegmentIndex {
             && let offset = PREFIX_BYTES + summary.len() as u64
             && let Some(body) =
                 (Envelope { magic: ENTRIES_MAGIC, salt }).read_body(&file, offset)?
-            && let Ok(entries) = postcard::from_bytes::<Entries>(&body)
+            && let Ok((mut entries, times)) =
+                postcard::from_bytes::<(Entries, DeliveryTimes)>(&body)
             && entries.first_index == first_index
         {
+            times.restore_times(&mut entries.deliveries);
             let mut index = Self::new(first_index, *salt);
             index.entries.offsets = entries.offsets;
             index.entries.references = entries.references;

@@ -1,6 +1,7 @@
 //! The manifest: where the log starts, and what remains of the deleted segments.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use rivenhall_protocol::{Delivery, LogIndex, NodeId, PeerRelease, Position};
@@ -34,6 +35,9 @@ pub(crate) struct Manifest {
     /// G2: the deliveries in the deleted segments whose range is neither stable nor compacted, in
     /// the order of their heights.
     pub(crate) kept: BTreeMap<NodeId, Vec<Arc<Delivery>>>,
+    /// The highest `latest_unix_ms` of the deleted segments, unless a release has deleted them.
+    #[serde(deserialize_with = "rivenhall_protocol::deserialize_trailer")]
+    pub(crate) deleted_unix_ms: Option<NonZeroU64>,
 }
 
 /// A record's location in a carry file.

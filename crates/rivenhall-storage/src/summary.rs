@@ -24,8 +24,8 @@ pub(crate) struct SegmentSummary {
     pub(crate) progress: LogProgress,
     /// The oldest record before the segment that one of its records refers to.
     pub(crate) oldest_reference: Option<LogIndex>,
-    /// Unused. Only index files of format version 1 have it.
-    pub(crate) finished_unix_ms: Option<NonZeroU64>,
+    /// No delivery of the segment is later, by this node's wall clock. Format version 2 lacks it.
+    pub(crate) latest_unix_ms: Option<NonZeroU64>,
     /// D3: each chain's first duplicate in the segment.
     pub(crate) first_duplicates: Vec<MessageId>,
     pub(crate) producers: ProducerFilter,

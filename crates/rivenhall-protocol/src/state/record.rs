@@ -134,6 +134,10 @@ pub struct Delivery {
     pub is_own_firm: bool,
     /// Present in a [`Skip`]: the last message of each chain in its snapshot.
     pub snapshot_cursor: Option<Vec<MessageId>>,
+    /// This node's wall clock at the delivery, or 0 if that is unknown. No rule uses it. Released
+    /// formats lack it, so each format that keeps it stores it beside the other fields.
+    #[serde(skip)]
+    pub delivered_unix_ms: u64,
 }
 
 impl Delivery {
@@ -152,6 +156,7 @@ impl Delivery {
             producers: Vec::new(),
             is_own_firm: false,
             snapshot_cursor: None,
+            delivered_unix_ms: 0,
         }
     }
 
@@ -193,6 +198,7 @@ enum Metadata<'a> {
     PeerAck(Cow<'a, LoggedAck>),
     Governance(Cow<'a, GovernanceRecord>),
     SkipWithOwners(Cow<'a, Skip>, Cow<'a, Owners>),
+    DeliveryWithTime(Cow<'a, Delivery>, u64),
 }
 
 fn check_senders(
@@ -215,7 +221,10 @@ impl Record {
             }
             Self::Quorum(quorum) => Metadata::Quorum(Cow::Borrowed(quorum)),
             Self::Certificate(certificate) => Metadata::Certificate(Cow::Borrowed(&certificate.0)),
-            Self::Delivery(delivery) => Metadata::Delivery(Cow::Borrowed(delivery)),
+            Self::Delivery(delivery) => match delivery.delivered_unix_ms {
+                0 => Metadata::Delivery(Cow::Borrowed(delivery)),
+                unix_ms => Metadata::DeliveryWithTime(Cow::Borrowed(delivery), unix_ms),
+            },
             Self::Confirmation(ids) => Metadata::Confirmation(ids.into()),
             Self::Showing(ids) => Metadata::Showing(ids.into()),
             Self::Skip(skip) => match &skip.owners {
@@ -255,6 +264,9 @@ impl Record {
                 Self::Certificate(Arc::new(VerifiedCertificate(certificate.into_owned())))
             }
             Metadata::Delivery(delivery) => Self::Delivery(delivery.into_owned()),
+            Metadata::DeliveryWithTime(delivery, delivered_unix_ms) => {
+                Self::Delivery(Delivery { delivered_unix_ms, ..delivery.into_owned() })
+            }
             Metadata::Confirmation(ids) => Self::Confirmation(check_senders(ids, committee)?),
             Metadata::Showing(ids) => Self::Showing(check_senders(ids, committee)?),
             Metadata::Skip(skip) => Self::Skip(Box::new(skip.into_owned())),

@@ -7,13 +7,16 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use bytes::{Buf, BufMut, Bytes};
-use serde::de::{Error, MapAccess, Visitor};
+use serde::de::{Error, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::types::error::InvalidInput;
 use crate::types::names::MAX_NAME_BYTES;
 
 const PAIR_OVERHEAD_BYTES: usize = size_of::<u8>() + size_of::<u16>();
+
+/// Precedes the encoding in postcard.
+const PRESENCE_TAG: u8 = 1;
 
 /// Text pairs with unique keys. [`Message::validate`](crate::Message::validate) checks those that
 /// come from an encoding.
@@ -132,18 +135,19 @@ impl Serialize for Headers {
         if serializer.is_human_readable() {
             BTreeMap::from_iter(self.iter_all()).serialize(serializer)
         } else {
-            serializer.serialize_bytes(&self.0)
+            (PRESENCE_TAG, &self.0).serialize(serializer)
         }
     }
 }
 
-/// In postcard it must be the last field, and is empty if it is absent.
+/// In postcard it must be the last field, and absent if it is empty.
 impl<'de> Deserialize<'de> for Headers {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         if deserializer.is_human_readable() {
-            return deserializer.deserialize_map(PairVisitor);
+            deserializer.deserialize_map(PairVisitor)
+        } else {
+            deserializer.deserialize_tuple(2, PairVisitor)
         }
-        crate::deserialize_trailer(deserializer).map(Self)
     }
 }
 
@@ -155,6 +159,14 @@ impl<'de> Visitor<'de> for PairVisitor {
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("an object with text values")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Headers, A::Error> {
+        // Postcard cannot peek, and reading one byte fails only at the end of the input.
+        let Ok(tag) = fields.next_element::<u8>() else { return Ok(Headers::default()) };
+        let headers = fields.next_element()?.map(Headers::<Bytes>);
+        (headers.filter(|it| tag == Some(PRESENCE_TAG) && !it.is_empty()))
+            .ok_or_else(|| A::Error::custom("invalid headers"))
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Headers, A::Error> {

@@ -68,6 +68,7 @@ pub(crate) fn create_records(fixture: &Fixture) -> Vec<(&'static str, Record)> {
             first_sequence,
             count: 8,
         }],
+        delivered_unix_ms: 0,
     };
     let Ok(PeerMessage::Ack(ack)) = fixture.sign_ack(3, 6, &[], &[]).decode_frame(fixture) else {
         panic!("invalid ack")

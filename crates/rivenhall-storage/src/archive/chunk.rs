@@ -9,7 +9,7 @@ use rivenhall_protocol::{Committee, Encoded, LogIndex};
 use serde::{Deserialize, Serialize};
 
 use super::layout::Generation;
-use crate::index::{IndexedDelivery, SegmentIndex};
+use crate::index::{DeliveryTimes, IndexedDelivery, SegmentIndex};
 use crate::reader::Extract;
 use crate::summary::{ChainProgress, LogProgress, ProducerFilter};
 
@@ -133,13 +133,15 @@ impl Chunk {
     }
 
     pub(super) fn encode(&self) -> Vec<u8> {
-        crate::envelope::encode_body(&(&self.header, &self.records, self.deliveries()))
+        let times = DeliveryTimes::new(self.deliveries());
+        crate::envelope::encode_body(&(&self.header, &self.records, self.deliveries(), times))
     }
 
     pub(super) fn decode(body: &[u8], number: u64, committee: &Committee) -> Option<Self> {
         let (header, body) = ChunkHeader::decode_prefix(body, number, committee)?;
-        let (records, deliveries): (RecordTable, Vec<IndexedDelivery>) =
+        let (records, mut deliveries, times): (RecordTable, Vec<IndexedDelivery>, DeliveryTimes) =
             postcard::from_bytes(body).ok()?;
+        times.restore_times(&mut deliveries);
         let is_well_formed = deliveries.iter().all(|it| it.delivery.is_well_formed(committee))
             && records.locations.values().all(|it| it.part_index < records.part_hashes.len())
             && header.is_spanned_by(&deliveries);

@@ -62,6 +62,7 @@ impl Maintainer {
             peer_releases: self.peer_releases.to_vec(),
             carried,
             kept,
+            deleted_unix_ms: old.deleted_unix_ms.max(segment.and_then(|it| it.latest_unix_ms)),
         };
         let mut moved = BTreeMap::new();
         if let Some(segment) = segment {

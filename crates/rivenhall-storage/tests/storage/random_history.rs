@@ -367,6 +367,7 @@ pub(crate) fn create_delivery(batch: &VerifiedBatch, index: LogIndex) -> Deliver
         producers: Outline::from_batch(batch).runs,
         is_own_firm: true,
         snapshot_cursor: None,
+        delivered_unix_ms: 0,
     }
 }
 

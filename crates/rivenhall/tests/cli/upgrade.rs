@@ -191,7 +191,10 @@ async fn released_archive_serves_the_deleted_messages(release: &str) {
 
 async fn released_patches_need_no_peer(release: &str) {
     let workspace = &extract_cluster(release, "repaired", 4);
-    let expected = read_expected(workspace, "messages.jsonl");
+    let mut expected = read_expected(workspace, "messages.jsonl");
+    for line in &mut expected {
+        (line["headers"], line["timestamp"]) = (serde_json::json!({}), Value::Null);
+    }
     for node in [0, 1] {
         let _node = workspace.spawn_node(node);
         workspace.wait_for_status(node, "connected_peer_count", 0).await;

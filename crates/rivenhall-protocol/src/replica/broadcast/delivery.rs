@@ -12,7 +12,7 @@ use crate::replica::outbox::Outbox;
 use crate::replica::peers::Peers;
 use crate::replica::publish::batcher::Batcher;
 use crate::state::DurableState;
-use crate::state::record::Record;
+use crate::state::record::{Delivery, Record};
 use crate::types::ids::NodeId;
 
 /// The chains that have changed since their last visit, or hold a batch that is blocked.
@@ -97,6 +97,7 @@ impl Pipeline<'_> {
                 self.outbox.append_record(self.state, record);
             }
             self.batcher.handle_delivery(&delivery, self.state);
+            let delivery = Delivery { delivered_unix_ms: self.batcher.unix_ms, ..delivery };
             self.outbox.append_record(self.state, Record::Delivery(delivery));
         }
     }
