@@ -7,6 +7,7 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 |---|---|
 | [where-the-time-goes](where-the-time-goes.md) | The main job beside its limit, by stage and by use of the cores |
 | [reference-runs](reference-runs.md) | Each set of 64 machines: its questions and its tables |
+| [large-runs](large-runs.md) | The same for 256 to 1,000 machines |
 | [roofline](roofline.md) | The limits of the network, disk and CPU, and other systems on the same machines |
 | [test-time](test-time.md) | Builds together, then checks side by side on disjoint cores |
 | [ack-scheme](ack-scheme.md) | Cumulative signed acks to every node; linear certificates |
