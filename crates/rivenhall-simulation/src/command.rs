@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use crate::config::MAX_DRAWN_NODE_COUNT;
 use crate::coverage::Coverage;
 use crate::runner::run_seeds;
-use crate::world::{SeedOptions, run_seed};
+use crate::world::{SeedOptions, has_member_changes, run_seed};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 /// In wall-clock time. The cost of a run is quadratic in the size of a larger committee.
@@ -41,6 +41,9 @@ pub struct SimulateArguments {
     /// Also run every seed that has ever failed
     #[arg(long)]
     regressions: bool,
+    /// Skip the seeds in which no node joins or leaves
+    #[arg(long)]
+    member_changes: bool,
     /// Fail if a coverage counter stays at zero
     #[arg(long)]
     check_coverage: bool,
@@ -71,6 +74,7 @@ pub fn run_simulate(arguments: &SimulateArguments) -> Result<(), SimulateError> 
     let seeds = list_failed_seeds()
         .filter(|seed| arguments.regressions && !arguments.seeds.contains(seed))
         .chain(arguments.seeds.clone())
+        .filter(|&seed| !arguments.member_changes || has_member_changes(seed))
         .take_while(|_| failures.borrow().len() < arguments.max_failures.get())
         .take_while(|_| arguments.duration.is_none_or(|limit| started_at.elapsed() < limit));
 

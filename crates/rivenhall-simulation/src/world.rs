@@ -44,11 +44,15 @@ pub struct SeedReport {
     pub coverage: Coverage,
 }
 
+pub(crate) fn has_member_changes(seed: u64) -> bool {
+    seed % 4 == 3
+}
+
 /// Runs one simulation. Panics if it violates a promise or a rule.
 pub fn run_seed(seed: u64, options: SeedOptions) -> SeedReport {
     let mut random = Random::seed_from_u64(seed);
     let mut config = Config::draw(&mut random, options.node_count);
-    if seed % 4 == 3 {
+    if has_member_changes(seed) {
         config.draw_joiners(&mut random);
     }
     let world = &mut World::new(config, random, options.is_tracing);
