@@ -6,6 +6,7 @@ mod check;
 mod committee;
 mod handovers;
 mod joining;
+mod reports;
 mod seals;
 mod search;
 mod succession;
@@ -20,6 +21,7 @@ pub fn list_checks() -> impl Iterator<Item = Check> {
         succession::list_checks(),
         transition::list_checks(),
         seals::list_checks(),
+        reports::list_checks(),
         handovers::list_checks(),
         tokens::list_checks(),
         joining::list_checks(),

@@ -1,91 +1,101 @@
-//! M9 with B10: a seal includes every batch that may have been shown at `f+2` reports.
+//! M9 with M10 and B10: no voter that a seal has waited for shows or keeps a batch beyond it.
 //!
-//! The model has the last epoch of the removed chain, whose sender is one of the liars. Signed
-//! statements stay usable, so it checks in every state each seal that they justify. Evidence only
-//! keeps a node from signing, so a node ignores it unless it recovers.
+//! The model has the epoch that decides one approved seal. The next batch of that chain has a certificate,
+//! which a liar or a leaked key can reveal to any node at any time. Every ack stays usable. Nodes 0 and 1 may
+//! lose their disks in turn, so a *view* is the set of those losses that a node has recorded (B8).
 
-use crate::batches::*;
 use crate::check::{Check, Search, build_checks};
-use crate::committee::{Committee, count_current_signers};
-use crate::search::{Model, Outcome, Steps, hash_unordered};
+use crate::committee::Committee;
+use crate::search::{Model, Outcome, Steps, hash_unordered, hash_value};
+
+const MAX_LOSS_COUNT: usize = 2;
+const VIEW_COUNT: usize = 1 << MAX_LOSS_COUNT;
 
 /// Each variant removes or weakens one clause.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Mutation {
-    /// M9 as it was before B10: the deliveries of a quorum suffice.
-    QuorumOfDeliveries,
-    FewerTips,
-    RecoveredNodeReportsTip,
-    TwoMissingVoters,
-    UnsettledVoterCounts,
-    UncertifiedEnd,
-    IgnoreIncarnations,
-    EligibleAfterFinalAck,
-    // These prevent a seal.
-    NoTips,
-    NoMissingVoter,
-    NoExemptionOfAccused,
+    // M9
+    ApprovalStopsNothing,
+    VoterNeedNotStop,
+    VoterMayBeBeyond,
+    QuorumOfVoters,
+    VoterMayLackIncarnation,
+    ResumeAtFewerClaims,
+    ResumeAtClaimsOfLostDisks,
+    // M10
+    AdoptionIsVote,
+    RecoveryEndsBeyondSeal,
+    // These exceed the fault bound.
+    ExtraAbsentVoter,
+    ExtraRemovedReporter,
+    // These block every later change.
+    AdoptionStays,
     NoAbsentVoters,
 }
 
 #[derive(Clone, Copy)]
 struct Scenario {
     liar_count: u32,
-    batches: Batches,
-    /// The last honest nodes take no fair step, and their acks may never arrive.
-    down_count: usize,
-    /// How many voters the proposal names as absent. They count towards `f`.
-    absent_count: u32,
-    /// Node 0 may lose its disk.
-    has_disk_loss: bool,
+    /// The last honest nodes, which the proposal names. They take no fair step.
+    absent_count: usize,
+    /// Honest nodes that have reported the batch before their removal.
+    removed_count: u32,
+    loss_count: usize,
+    /// B10. Otherwise the chain is listed as forked, and a recovery can settle it at once (S7, case 4).
+    has_eligible_reports: bool,
     mutation: Option<Mutation>,
 }
 
+/// What the acks of one node in one view have said.
 #[derive(Clone, Copy, Default, Hash, PartialEq)]
-struct Ack {
-    acked: Batches,
-    delivered: Batches,
-    /// O7: the node has used evidence to cover the chain.
-    is_unreported: bool,
-    /// S7
-    is_unsettled: bool,
+struct Acks {
+    is_signed: bool,
+    has_undelivered: bool,
+    has_delivered: bool,
+    /// M9: stopped, and not beyond the seal.
+    has_within: bool,
+    has_no_acceptance: bool,
+    has_vote: bool,
 }
 
 #[derive(Clone, Copy, Default, Hash, PartialEq)]
-enum Phase {
+enum Acceptance {
     #[default]
-    Active,
-    Final,
-    Recovering,
+    None,
+    Adopted,
+    Checked,
 }
 
-/// Arrays are indexed by whether an ack names the new incarnation of node 0 (B8).
 #[derive(Clone, Copy, Default, Hash, PartialEq)]
 struct Node {
-    phase: Phase,
-    current: Ack,
-    adopted_tip: Batches,
-    /// The first ack that names the new incarnation, and whether it is final.
-    recovery_ack: Option<(Ack, bool)>,
-    votes: [Batches; 2],
-    reports: [Batches; 2],
-    final_acks: [Option<Ack>; 2],
+    view: u8,
+    is_recovering: bool,
+    has_ballot: bool,
+    is_delivered: bool,
+    is_unsettled: bool,
+    acceptance: Acceptance,
+    acks: [Acks; VIEW_COUNT],
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Hash, PartialEq)]
 struct State<const N: usize> {
     nodes: [Node; N],
-    is_disk_lost: bool,
+    loss_count: u8,
+    /// Whether a voter that is not absent has shown the batch.
+    is_shown: bool,
 }
 
 #[derive(Clone, Copy, Debug, Hash)]
 enum Step {
-    Ack(usize, &'static str),
-    Deliver(usize, &'static str),
-    SignFinalAck(usize),
-    LoseDisk,
-    RecordAnnouncement(usize),
-    Recover { tip: Batches, uses_evidence: bool },
+    RecordBallot(usize),
+    Deliver(usize),
+    Show(usize),
+    Accept(usize),
+    LoseDisk(usize),
+    RecordLoss(usize, usize),
+    Recover { node: usize, is_adopted: bool },
+    Settle(usize),
+    DropAdoption(usize),
 }
 
 struct Seals<const N: usize>(Scenario);
@@ -99,137 +109,155 @@ impl<const N: usize> Seals<N> {
         Committee::with_honest_count(N, self.0.liar_count)
     }
 
-    fn count_running(&self, is_fair: bool) -> usize {
-        if is_fair { N - self.0.down_count } else { N }
+    fn count_present(&self) -> usize {
+        N - self.0.absent_count - usize::from(self.has_mutation(Mutation::ExtraAbsentVoter))
     }
 
-    /// The batches for which the liars and the honest nodes have `threshold` statements.
-    fn list_supported(
+    /// The peers of `index` with an ack that satisfies `predicate`, and B8 in `view`. Liars have any.
+    fn count_peers(
         &self,
         state: &State<N>,
-        threshold: u32,
-        get_statements: impl Fn(&Node) -> [Batches; 2],
-    ) -> Batches {
-        let is_supported = |&batch: &usize| {
-            let is_signer = |index: usize, names: usize| {
-                get_statements(&state.nodes[index])[names] >> batch & 1 == 1
-            };
-            count_current_signers(0..N, Some(0), is_signer) + self.0.liar_count >= threshold
+        (index, view, is_fair): (Option<usize>, u8, bool),
+        predicate: impl Fn(u8, Acks) -> bool,
+    ) -> u32 {
+        let peers =
+            (0..if is_fair { self.count_present() } else { N }).filter(|&it| Some(it) != index);
+        let has_ack = |&peer: &usize| {
+            let own_loss = get_loss_bit(peer);
+            (0..).zip(state.nodes[peer].acks).any(|(named, acks): (u8, _)| {
+                named & !view == 0 && named & own_loss == view & own_loss && predicate(named, acks)
+            })
         };
-        list_batches(self.0.batches).filter(is_supported).map(|batch| 1 << batch).sum()
+        peers.filter(has_ack).count() as u32 + if is_fair { 0 } else { self.0.liar_count }
     }
 
-    fn list_certified(&self, state: &State<N>) -> Batches {
-        self.list_supported(state, self.get_committee().get_quorum(), |node| node.votes)
+    fn has_quorum(&self, state: &State<N>, is_fair: bool, predicate: fn(Acks) -> bool) -> bool {
+        (0..VIEW_COUNT as u8).any(|view| {
+            self.count_peers(state, (None, view, is_fair), |_, acks| predicate(acks))
+                >= self.get_committee().get_quorum()
+        })
     }
 
-    /// Whether the final acks justify a seal at `end`, given the certificates of `certified`.
-    fn is_justified(
+    /// M9: the node knows only of the lost disks in its view.
+    fn may_deliver(&self, state: &State<N>, index: usize, is_fair: bool) -> bool {
+        let node = &state.nodes[index];
+        let has_claim = |&peer: &usize| {
+            let lost = node.view & get_loss_bit(peer);
+            let is_intact = |named: u8| {
+                named & lost == lost || self.has_mutation(Mutation::ResumeAtClaimsOfLostDisks)
+            };
+            (0..)
+                .zip(state.nodes[peer].acks)
+                .any(|(named, acks)| acks.has_delivered && is_intact(named))
+        };
+        let peers = (0..if is_fair { self.count_present() } else { N }).filter(|&it| it != index);
+        let honest_count = peers.filter(has_claim).count() as u32;
+        let claim_count = honest_count
+            + if is_fair { 0 } else { self.0.liar_count }
+            + u32::from(self.has_mutation(Mutation::ResumeAtFewerClaims));
+        let is_stopped = node.has_ballot
+            && !self.has_mutation(Mutation::ApprovalStopsNothing)
+            && claim_count <= self.get_committee().get_max_faulty();
+        !node.is_delivered && !is_stopped && (!is_fair || honest_count > 0)
+    }
+
+    /// B9, B10
+    fn may_show(&self, state: &State<N>, index: usize) -> bool {
+        let (committee, view) = (self.get_committee(), state.nodes[index].view);
+        let peer_count =
+            self.count_peers(state, (Some(index), view, false), |_, it| it.has_delivered);
+        let removed_count =
+            self.0.removed_count + u32::from(self.has_mutation(Mutation::ExtraRemovedReporter));
+        peer_count + 1 >= committee.get_quorum()
+            || (self.0.has_eligible_reports
+                && peer_count + removed_count > committee.get_max_faulty())
+    }
+
+    /// M9: a fair proposal names the liars as absent.
+    fn may_accept(&self, state: &State<N>, index: usize, is_fair: bool) -> bool {
+        let view = state.nodes[index].view;
+        let is_within = |&peer: &usize| {
+            let is_known = |named: u8| match self.has_mutation(Mutation::VoterMayLackIncarnation) {
+                true => named & !view == 0 && (named ^ view) & get_loss_bit(peer) == 0,
+                false => named == view,
+            };
+            (0..)
+                .zip(state.nodes[peer].acks)
+                .any(|(named, acks)| acks.has_within && is_known(named))
+        };
+        let within_count = (0..self.count_present()).filter(is_within).count();
+        let required_count = match self.has_mutation(Mutation::QuorumOfVoters) {
+            true => (self.get_committee().get_quorum() - self.0.liar_count) as usize,
+            false => self.count_present(),
+        };
+        within_count >= required_count
+            && is_within(&index)
+            && !(is_fair && self.has_mutation(Mutation::NoAbsentVoters))
+    }
+
+    /// S4, M10: whether `q` peers have replied to `index` with acks that satisfy `predicate`, and report no
+    /// delivery that it lacks.
+    fn has_replies(
         &self,
         state: &State<N>,
-        end: Batches,
-        certified: Batches,
+        index: usize,
         is_fair: bool,
+        predicate: fn(Acks) -> bool,
     ) -> bool {
-        let running = &state.nodes[..self.count_running(is_fair)];
-        let lost_disk = (!self.has_mutation(Mutation::IgnoreIncarnations)).then_some(0);
-        let count_honest = |predicate: &dyn Fn(Ack) -> bool| {
-            let is_signer = |index: usize, names: usize| {
-                running[index].final_acks[names].is_some_and(predicate)
-            };
-            count_current_signers(0..running.len(), lost_disk, is_signer)
+        let node = &state.nodes[index];
+        let is_reply = |named: u8, acks: Acks| {
+            named & get_loss_bit(index) != 0
+                && predicate(acks)
+                && (node.is_delivered || acks.has_undelivered)
         };
-        // Silent liars sign nothing, but evidence counts as the final ack of the accused.
-        let has_evidence =
-            has_fork(running.iter().fold(0, |all, it| all | it.votes[0] | it.votes[1]));
-        let liar_count = match is_fair {
-            true => u32::from(has_evidence && !self.has_mutation(Mutation::NoExemptionOfAccused)),
-            false => self.0.liar_count,
-        };
-        let committee = self.get_committee();
-        let covers_deliveries = |ack: Ack| is_subset(ack.delivered, end);
-        if count_honest(&covers_deliveries) + liar_count < committee.get_quorum() {
-            return false;
-        }
-
-        let covers_tip = |ack: Ack| {
-            (!ack.is_unreported || self.has_mutation(Mutation::RecoveredNodeReportsTip))
-                && (is_subset(ack.acked, end) || has_fork(ack.acked | end & certified))
-        };
-        let tip_count = count_honest(&covers_tip) + liar_count;
-        let has_tips = !self.has_mutation(Mutation::NoTips)
-            && tip_count + u32::from(self.has_mutation(Mutation::FewerTips))
-                >= committee.get_quorum();
-
-        let missing_count = match self.0.mutation {
-            Some(Mutation::QuorumOfDeliveries) => committee.get_size(),
-            Some(Mutation::TwoMissingVoters) => 2,
-            Some(Mutation::NoMissingVoter) => 0,
-            Some(Mutation::NoAbsentVoters) => 1,
-            _ => 1 + self.0.absent_count,
-        };
-        let is_complete = |ack: Ack| {
-            covers_deliveries(ack)
-                && (!ack.is_unsettled || self.has_mutation(Mutation::UnsettledVoterCounts))
-        };
-        let has_deliveries = (is_subset(end, certified)
-            || self.has_mutation(Mutation::UncertifiedEnd))
-            && count_honest(&is_complete) + liar_count + missing_count >= committee.get_size();
-        has_tips || has_deliveries
+        self.count_peers(state, (Some(index), node.view, is_fair), is_reply)
+            >= self.get_committee().get_quorum()
     }
 
-    /// S7, cases 1 and 3.
-    fn is_settled(state: &State<N>, node: &Node) -> bool {
-        let delivered = node.current.delivered;
-        let is_covered = |peer: &Node| {
-            peer.recovery_ack.is_some_and(|(ack, _)| is_subset(ack.delivered, delivered))
-        };
-        (!node.current.is_unreported && is_subset(node.adopted_tip, delivered))
-            || state.nodes[1..].iter().all(is_covered)
+    /// M10: a liar's reply may report an acceptance that nobody has made.
+    fn may_adopt(&self, state: &State<N>, index: usize, is_fair: bool) -> bool {
+        let node = &state.nodes[index];
+        let has_report = (!is_fair && self.0.liar_count > 0)
+            || state.nodes.iter().any(|it| it.acceptance != Acceptance::None);
+        has_report
+            && node.has_ballot
+            && (!node.is_delivered || self.has_mutation(Mutation::RecoveryEndsBeyondSeal))
+            && self.has_replies(state, index, is_fair, |acks| acks.is_signed)
     }
 
-    /// S4, M10: the lowest states of node 0 that cover the acks of a quorum, none of them final.
-    fn list_recoveries(&self, state: &State<N>) -> Vec<Ack> {
-        let committee = self.get_committee();
-        let get_ack =
-            |peer: usize| state.nodes[peer].recovery_ack.filter(|it| !it.1).map(|it| it.0);
-        let honest_count = committee.get_quorum() - self.0.liar_count;
-        let mut recoveries = Vec::new();
-        for peers in committee.list_subsets(honest_count, |it| it > 0 && get_ack(it).is_some()) {
-            let acks = peers.filter_map(get_ack);
-            let delivered = acks.clone().fold(0, |all, ack| all | ack.delivered);
-            let is_above_delivered = |ack: &Ack| ack.acked.count_ones() > delivered.count_ones();
-            let acked = acks.filter(is_above_delivered).fold(delivered, |all, ack| all | ack.acked);
-            let recovered = Ack { acked, delivered, is_unreported: false, is_unsettled: true };
-            recoveries.extend((!has_fork(acked)).then_some(recovered));
-            if has_fork(self.0.batches) {
-                recoveries.push(Ack { acked: delivered, is_unreported: true, ..recovered });
-            }
-        }
-        recoveries
+    /// S7, case 3. Case 1 requires the delivery.
+    fn may_settle(&self, state: &State<N>, index: usize) -> bool {
+        let node = &state.nodes[index];
+        node.is_delivered
+            || state.nodes.iter().all(|it| it.acks[usize::from(node.view)].has_undelivered)
     }
 
-    fn sign_statements(&self, state: &State<N>, node: &mut Node) {
-        node.current.is_unsettled = node.current.is_unsettled && !Self::is_settled(state, node);
-        let names = usize::from(node.recovery_ack.is_some());
-        match node.phase {
-            Phase::Active if !node.current.is_unreported => node.votes[names] |= node.current.acked,
-            Phase::Final => _ = node.final_acks[names].get_or_insert(node.current),
-            Phase::Active | Phase::Recovering => {}
-        }
-        if self.may_report(node) {
-            node.reports[names] |= node.current.delivered;
-        }
+    /// B10 tolerates `f+1` reporters that lie, are absent, removed or unsettled.
+    fn may_lose_disk(&self, state: &State<N>) -> bool {
+        let Scenario { liar_count, absent_count, removed_count, .. } = self.0;
+        let has_margin = liar_count + absent_count as u32 + removed_count
+            < self.get_committee().get_max_faulty();
+        let mut earlier = state.nodes[..usize::from(state.loss_count)].iter();
+        earlier.all(|it| !it.is_recovering && (!it.is_unsettled || has_margin))
     }
 
-    fn may_report(&self, node: &Node) -> bool {
-        node.phase == Phase::Active
-            || (node.phase == Phase::Final && self.has_mutation(Mutation::EligibleAfterFinalAck))
+    fn sign_ack(&self, node: &mut Node) {
+        let acks = &mut node.acks[usize::from(node.view)];
+        acks.is_signed = true;
+        acks.has_undelivered |= !node.is_delivered;
+        acks.has_delivered |= node.is_delivered;
+        acks.has_within |= (node.has_ballot || self.has_mutation(Mutation::VoterNeedNotStop))
+            && (!node.is_delivered || self.has_mutation(Mutation::VoterMayBeBeyond));
+        acks.has_no_acceptance |= node.acceptance == Acceptance::None;
+        acks.has_vote |= node.acceptance == Acceptance::Checked
+            || (node.acceptance == Acceptance::Adopted
+                && self.has_mutation(Mutation::AdoptionIsVote));
     }
 }
 
-fn list_ends(batches: Batches) -> impl Iterator<Item = Batches> {
-    list_batches(batches).map(|batch| BRANCHES[batch]).chain([0])
+/// The bit of a view that stands for the lost disk of `index`, or 0.
+fn get_loss_bit(index: usize) -> u8 {
+    if index < MAX_LOSS_COUNT { 1 << index } else { 0 }
 }
 
 impl<const N: usize> Model for Seals<N> {
@@ -237,143 +265,184 @@ impl<const N: usize> Model for Seals<N> {
     type Step = Step;
 
     fn create_initial_state(&self) -> State<N> {
-        State { nodes: [Node::default(); N], is_disk_lost: false }
+        let mut node = Node::default();
+        self.sign_ack(&mut node);
+        State { nodes: [node; N], loss_count: 0, is_shown: false }
     }
 
     fn list_steps(&self, state: &State<N>, is_fair: bool, steps: &mut Steps<Self>) {
-        let certified = self.list_certified(state);
-        for (index, node) in state.nodes[..self.count_running(is_fair)].iter().enumerate() {
+        let loss_count = usize::from(state.loss_count);
+        let running = &state.nodes[..if is_fair { self.count_present() } else { N }];
+        for (index, node) in running.iter().enumerate() {
             let mut add_step = |step, update: &dyn Fn(&mut Node)| {
                 let mut next = *state;
                 update(&mut next.nodes[index]);
-                self.sign_statements(state, &mut next.nodes[index]);
-                next.is_disk_lost |= next.nodes[0].phase == Phase::Recovering;
+                if !next.nodes[index].is_recovering {
+                    self.sign_ack(&mut next.nodes[index]);
+                }
+                next.is_shown |= matches!(step, Step::Show(_));
+                next.loss_count += u8::from(matches!(step, Step::LoseDisk(_)));
                 steps.push((step, next));
             };
-            if node.phase == Phase::Active {
-                add_step(Step::SignFinalAck(index), &|node| node.phase = Phase::Final);
+            if !node.has_ballot {
+                add_step(Step::RecordBallot(index), &|node| node.has_ballot = true);
+            }
+            if self.may_deliver(state, index, is_fair) {
+                add_step(Step::Deliver(index), &|node| node.is_delivered = true);
+            }
+            for lost in (0..loss_count).filter(|&it| node.view & get_loss_bit(it) == 0) {
+                add_step(Step::RecordLoss(index, lost), &|node| node.view |= get_loss_bit(lost));
+            }
+            if node.is_recovering {
+                let has_clean_replies =
+                    self.has_replies(state, index, is_fair, |it| it.has_no_acceptance);
+                for is_adopted in [false, true] {
+                    if if is_adopted {
+                        self.may_adopt(state, index, is_fair)
+                    } else {
+                        has_clean_replies
+                    } {
+                        add_step(Step::Recover { node: index, is_adopted }, &|node| {
+                            node.acceptance =
+                                if is_adopted { Acceptance::Adopted } else { Acceptance::None };
+                            (node.is_recovering, node.is_unsettled) =
+                                (false, self.0.has_eligible_reports);
+                        });
+                    }
+                }
+                continue;
+            }
+            if node.is_unsettled && self.may_settle(state, index) {
+                add_step(Step::Settle(index), &|node| node.is_unsettled = false);
+            }
+            if node.acceptance == Acceptance::Adopted
+                && !self.has_mutation(Mutation::AdoptionStays)
+                && self.count_peers(state, (Some(index), node.view, is_fair), |named, acks| {
+                    named & get_loss_bit(index) != 0 && acks.has_no_acceptance
+                }) >= self.get_committee().get_quorum()
+            {
+                add_step(Step::DropAdoption(index), &|node| node.acceptance = Acceptance::None);
+            }
+            if node.acceptance != Acceptance::Checked
+                && node.has_ballot
+                && !node.is_delivered
+                && self.may_accept(state, index, is_fair)
+            {
+                add_step(Step::Accept(index), &|node| node.acceptance = Acceptance::Checked);
             }
             if is_fair {
                 continue;
             }
-            for batch in list_batches(self.0.batches) {
-                let Ack { acked, delivered, is_unreported, .. } = node.current;
-                if node.phase == Phase::Active && !is_unreported && is_child(batch, acked) {
-                    add_step(Step::Ack(index, BATCH_NAMES[batch]), &|node| {
-                        node.current.acked |= 1 << batch;
-                    });
-                }
-                if self.may_report(node)
-                    && certified >> batch & 1 == 1
-                    && is_child(batch, delivered)
-                {
-                    add_step(Step::Deliver(index, BATCH_NAMES[batch]), &|node| {
-                        node.current.delivered |= 1 << batch;
-                        node.current.acked = acked & !CONFLICTS[batch] | BRANCHES[batch];
-                    });
-                }
+            if !state.is_shown
+                && node.is_delivered
+                && index < self.count_present()
+                && self.may_show(state, index)
+            {
+                add_step(Step::Show(index), &|_| {});
             }
-            if index > 0 && state.is_disk_lost && node.recovery_ack.is_none() {
-                add_step(Step::RecordAnnouncement(index), &|node| {
-                    node.recovery_ack = Some((node.current, node.phase == Phase::Final));
+            if index == loss_count && loss_count < self.0.loss_count && self.may_lose_disk(state) {
+                add_step(Step::LoseDisk(index), &|node| {
+                    let (view, acks) = (get_loss_bit(index), node.acks);
+                    *node = Node { view, is_recovering: true, acks, ..Node::default() };
                 });
-            }
-            if index == 0 && self.0.has_disk_loss && !state.is_disk_lost {
-                add_step(Step::LoseDisk, &|node| {
-                    (node.phase, node.current) = (Phase::Recovering, Ack::default());
-                    node.recovery_ack = Some(Default::default());
-                });
-            }
-            if node.phase == Phase::Recovering {
-                for ack in self.list_recoveries(state) {
-                    let step = Step::Recover { tip: ack.acked, uses_evidence: ack.is_unreported };
-                    add_step(step, &|node| {
-                        (node.phase, node.current, node.adopted_tip) =
-                            (Phase::Active, ack, ack.acked);
-                    });
-                }
             }
         }
     }
 
     fn compute_key(&self, state: &State<N>) -> u64 {
-        let certified = self.list_certified(state);
-        hash_unordered(state.nodes.iter().enumerate().map(|(index, &node)| {
-            let (mut node, may_lose_disk) = (node, self.0.has_disk_loss && index == 0);
-            if self.0.has_disk_loss {
-                node.votes = node.votes.map(|votes| votes | certified);
-            }
-            // B8 never prefers the later statement of a node that has kept its disk.
-            if !may_lose_disk {
-                node.votes[1] &= !node.votes[0];
-                node.reports[1] &= !node.reports[0];
-            }
-            (node, may_lose_disk, index < self.count_running(true))
-        }))
+        let (present, absent) = state.nodes.split_at(self.count_present());
+        let (losers, others) = present.split_at(self.0.loss_count);
+        let unordered = [others, absent].map(|nodes| hash_unordered(nodes.iter()));
+        hash_value(&(losers, unordered[0], unordered[1], state.loss_count, state.is_shown))
     }
 
     fn get_actor(step: &Step) -> Option<usize> {
-        match *step {
-            Step::Ack(index, _) | Step::Deliver(index, _) => Some(index),
-            Step::SignFinalAck(index) | Step::RecordAnnouncement(index) => Some(index),
-            Step::LoseDisk | Step::Recover { .. } => Some(0),
-        }
+        use Step::*;
+        let (RecordBallot(node)
+        | Deliver(node)
+        | Show(node)
+        | Accept(node)
+        | LoseDisk(node)
+        | RecordLoss(node, _)
+        | Recover { node, .. }
+        | Settle(node)
+        | DropAdoption(node)) = *step;
+        Some(node)
     }
 
     fn check_safety(&self, state: &State<N>) -> Option<&'static str> {
-        let certified = self.list_certified(state);
-        let threshold = self.get_committee().get_max_faulty() + 2;
-        let shown = self.list_supported(state, threshold, |node| node.reports);
-        let is_justified = |end| self.is_justified(state, end, certified, false);
-        list_ends(self.0.batches).find_map(|end| {
-            let violation = match (has_fork(end | certified), is_subset(shown, end)) {
-                (true, _) => "a seal conflicts with a certified batch",
-                (false, false) => "a seal omits a shown batch",
-                (false, true) => return None,
-            };
-            is_justified(end).then_some(violation)
-        })
+        // A recovering node may have delivered the batch before the ballot arrived. It has signed nothing since.
+        let mut present = state.nodes[..self.count_present()].iter();
+        let violation = if state.is_shown {
+            "a seal omits a shown batch"
+        } else if present.any(|node| node.is_delivered && !node.is_recovering) {
+            "a voter that is not absent halts"
+        } else {
+            return None;
+        };
+        self.has_quorum(state, false, |acks| acks.has_vote).then_some(violation)
     }
 
+    /// The seal is decided, or else the next attempt may choose another change (M4).
     fn check_termination(&self, state: &State<N>) -> Option<&'static str> {
-        let running = &state.nodes[..self.count_running(true)];
-        let stored = running.iter().fold(0, |all, node| all | node.current.acked);
-        let certified = running.iter().fold(0, |all, node| all | node.current.delivered);
-        let has_seal = list_ends(stored).any(|end| self.is_justified(state, end, certified, true));
-        // Each missing voter beyond the accused and one more must be named as absent.
-        let missing_count = self.0.liar_count + self.0.down_count as u32;
-        let is_live = !state.is_disk_lost && missing_count <= 2 + self.0.absent_count;
-        (is_live && !has_seal).then_some("no seal is possible")
+        let (committee, present) = (self.get_committee(), &state.nodes[..self.count_present()]);
+        let count_nodes =
+            |predicate: fn(&Node) -> bool| present.iter().filter(|it| predicate(it)).count() as u32;
+        // A node that has lost its disk counts as a fault while it is beyond a seal that another has
+        // accepted, and until it could have dropped an invented acceptance.
+        let is_accepted = count_nodes(|it| it.acceptance == Acceptance::Checked) > 0;
+        let is_fault = |it: &&Node| {
+            it.is_recovering
+                || (it.is_delivered && is_accepted)
+                || (it.acceptance == Acceptance::Adopted && self.0.mutation.is_none())
+        };
+        let lost_count = present.iter().filter(is_fault).count() as u32;
+        let fault_count = self.0.liar_count + self.0.absent_count as u32;
+        let is_live = fault_count + lost_count.max(state.loss_count.min(1).into())
+            <= committee.get_max_faulty()
+            && matches!(
+                self.0.mutation,
+                None | Some(Mutation::AdoptionStays | Mutation::NoAbsentVoters)
+            );
+        let is_free = count_nodes(|it| it.acceptance == Acceptance::None) >= committee.get_quorum()
+            && count_nodes(|it| it.is_delivered || it.is_recovering) > 0;
+        let can_name_absent = present.iter().all(|it| !it.is_delivered || is_fault(&it))
+            && count_nodes(|it| it.is_delivered || it.is_recovering) > 0;
+        let is_decided = self.has_quorum(state, true, |acks| acks.has_vote);
+        (is_live && !is_decided && !is_free && !can_name_absent).then_some("no change is possible")
     }
 }
 
 fn search_scenario(name: &str, mutation: Option<Mutation>, search: Search) -> Outcome {
-    let fork = Scenario {
-        liar_count: 2,
-        batches: TWO_BRANCHES,
-        down_count: 0,
+    let base = Scenario {
+        liar_count: 1,
         absent_count: 0,
-        has_disk_loss: false,
+        removed_count: 0,
+        loss_count: 0,
+        has_eligible_reports: true,
         mutation,
     };
-    let loss = Scenario { has_disk_loss: true, ..fork };
-    let one_down = Scenario { liar_count: 1, down_count: 1, ..fork };
-    let two_down = Scenario { down_count: 2, absent_count: 1, ..one_down };
+    let [one_loss, two_losses] = [1, 2].map(|loss_count| Scenario { loss_count, ..base });
+    let forked = |scenario| Scenario { has_eligible_reports: false, ..scenario };
     match name {
-        "five-disk-loss" => search.run(&Seals::<4>(Scenario { liar_count: 1, ..loss })),
-        "seven" => search.run(&Seals::<5>(fork)),
-        "seven-one-branch" => search.run(&Seals::<5>(Scenario { batches: ONE_BRANCH, ..fork })),
-        "seven-two-heights" => search.run(&Seals::<5>(Scenario { batches: TWO_HEIGHTS, ..fork })),
-        "seven-one-down" => search.run(&Seals::<6>(one_down)),
-        "seven-disk-loss" => search.run(&Seals::<5>(loss)),
-        "seven-two-heights-disk-loss" => {
-            search.run(&Seals::<5>(Scenario { batches: TWO_HEIGHTS, ..loss }))
+        "four-two-losses" => search.run(&Seals::<3>(forked(two_losses))),
+        "five-loss" => search.run(&Seals::<4>(one_loss)),
+        "five-two-losses" => search.run(&Seals::<4>(two_losses)),
+        "five-removed-loss" => {
+            search.run(&Seals::<5>(Scenario { liar_count: 0, removed_count: 1, ..one_loss }))
         }
-        "ten-two-down" => search.run(&Seals::<9>(two_down)),
-        "ten-two-liars-one-absent" => {
-            search.run(&Seals::<8>(Scenario { liar_count: 2, down_count: 1, ..two_down }))
+        "seven" => search.run(&Seals::<5>(Scenario { liar_count: 2, ..base })),
+        "seven-absent" => search.run(&Seals::<6>(Scenario { absent_count: 1, ..base })),
+        "seven-loss" => search.run(&Seals::<5>(Scenario { liar_count: 2, ..one_loss })),
+        "seven-forked-loss" => {
+            search.run(&Seals::<5>(forked(Scenario { liar_count: 2, ..one_loss })))
         }
-        "ten-disk-loss" => search.run(&Seals::<7>(Scenario { liar_count: 3, ..loss })),
+        "seven-absent-loss" => search.run(&Seals::<6>(Scenario { absent_count: 1, ..one_loss })),
+        "seven-one-liar-two-losses" => search.run(&Seals::<6>(two_losses)),
+        "seven-two-losses" => search.run(&Seals::<5>(Scenario { liar_count: 2, ..two_losses })),
+        "ten-absent-two-losses" => {
+            search.run(&Seals::<9>(Scenario { absent_count: 1, ..two_losses }))
+        }
         _ => panic!("unknown scenario {name}"),
     }
 }
@@ -381,30 +450,33 @@ fn search_scenario(name: &str, mutation: Option<Mutation>, search: Search) -> Ou
 pub(crate) fn list_checks() -> Vec<Check> {
     use Mutation::*;
     let scenarios = [
+        ("four-two-losses", Search::Exhaustive, true),
+        ("five-loss", Search::Exhaustive, true),
+        ("five-removed-loss", Search::Exhaustive, true),
         ("seven", Search::Exhaustive, true),
-        ("seven-one-branch", Search::Exhaustive, true),
-        ("seven-one-down", Search::Exhaustive, true),
-        ("seven-two-heights", Search::Exhaustive, false),
-        ("five-disk-loss", Search::Exhaustive, true),
-        ("seven-disk-loss", Search::Exhaustive, false),
-        ("ten-two-down", Search::Exhaustive, true),
-        ("ten-two-liars-one-absent", Search::Exhaustive, true),
-        ("seven-two-heights-disk-loss", Search::Random, false),
-        ("ten-disk-loss", Search::Random, false),
+        ("seven-absent", Search::Exhaustive, true),
+        ("seven-loss", Search::Exhaustive, false),
+        ("seven-forked-loss", Search::Exhaustive, false),
+        ("seven-absent-loss", Search::Exhaustive, false),
+        ("five-two-losses", Search::Exhaustive, false),
+        ("seven-one-liar-two-losses", Search::Random, false),
+        ("seven-two-losses", Search::Random, false),
+        ("ten-absent-two-losses", Search::Random, false),
     ];
     let mutations = [
-        (QuorumOfDeliveries, "seven"),
-        (FewerTips, "seven"),
-        (TwoMissingVoters, "seven"),
-        (UncertifiedEnd, "seven"),
-        (EligibleAfterFinalAck, "seven"),
-        (RecoveredNodeReportsTip, "seven-disk-loss"),
-        (UnsettledVoterCounts, "seven-disk-loss"),
-        (IgnoreIncarnations, "seven-disk-loss"),
-        (NoTips, "seven-one-branch"),
-        (NoMissingVoter, "seven-one-down"),
-        (NoExemptionOfAccused, "seven-one-down"),
-        (NoAbsentVoters, "ten-two-down"),
+        (ApprovalStopsNothing, "seven"),
+        (VoterNeedNotStop, "seven"),
+        (VoterMayBeBeyond, "seven"),
+        (QuorumOfVoters, "seven"),
+        (ResumeAtFewerClaims, "seven"),
+        (ExtraAbsentVoter, "seven-absent"),
+        (NoAbsentVoters, "seven-absent"),
+        (ExtraRemovedReporter, "five-removed-loss"),
+        (ResumeAtClaimsOfLostDisks, "five-loss"),
+        (RecoveryEndsBeyondSeal, "five-loss"),
+        (AdoptionIsVote, "four-two-losses"),
+        (VoterMayLackIncarnation, "seven-forked-loss"),
+        (AdoptionStays, "seven-one-liar-two-losses"),
     ];
     build_checks("seals", &scenarios, &mutations, search_scenario)
 }

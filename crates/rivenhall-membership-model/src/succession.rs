@@ -21,9 +21,11 @@ enum Mutation {
     NoCarryOver,
     AcceptAfterAnnouncement,
     SupersededAcceptanceCounts,
+    DropRepeatedAcceptance,
     // M10
     RecoveryForgetsAcceptance,
     RecoveryForgetsAnnouncement,
+    DropAdoptedAcceptance,
 }
 
 struct Succession<const N: usize> {
@@ -43,10 +45,12 @@ struct Knowledge {
 struct Node {
     knowledge: Knowledge,
     is_recovering: bool,
+    /// M10: the acceptance is only a report.
+    is_adopted: bool,
     /// The first ack that names the new incarnation.
     recovery_ack: Option<Knowledge>,
     acceptances: [[u8; 2]; MAX_ATTEMPTS],
-    /// The acceptance in the first ack that names each attempt.
+    /// The lowest acceptance in an ack that names each attempt.
     reports: [[Option<(u8, u8)>; 2]; MAX_ATTEMPTS],
 }
 
@@ -63,6 +67,8 @@ enum Step {
     Approve { attempt: usize, proposal: u8, firm_count: u8 },
     Accept { node: usize, attempt: usize, proposal: u8 },
     RecordAttempt { node: usize, attempt: usize },
+    DropAcceptance { node: usize, attempt: usize },
+    LowerAdoption(usize),
     LoseDisk(usize),
     RecordAnnouncement(usize),
     Recover(usize),
@@ -163,7 +169,7 @@ impl Node {
         let (Knowledge { attempt, accepted }, names) =
             (self.knowledge, usize::from(self.recovery_ack.is_some()));
         // An acceptance of a lower attempt is only a report.
-        if accepted.0 == attempt
+        if (accepted.0 == attempt && !self.is_adopted)
             || matches!(
                 mutation,
                 Mutation::AcceptAfterAnnouncement | Mutation::SupersededAcceptanceCounts
@@ -172,7 +178,8 @@ impl Node {
             self.acceptances[accepted.0 as usize][names] |= accepted.1;
         }
         if attempt > 0 && (accepted.1 == 0 || accepted.0 < attempt) {
-            self.reports[attempt as usize][names].get_or_insert(accepted);
+            let report = &mut self.reports[attempt as usize][names];
+            *report = Some(report.map_or(accepted, |it| it.min(accepted)));
         }
     }
 }
@@ -223,7 +230,7 @@ impl<const N: usize> Model for Succession<N> {
                 if !node.is_recovering
                     && (attempt >= recorded as usize
                         || self.mutation == Mutation::AcceptAfterAnnouncement)
-                    && (accepted.1 == 0 || (accepted.0 as usize) < attempt)
+                    && (accepted.1 == 0 || (accepted.0 as usize) < attempt || node.is_adopted)
                     && self.is_approved(state, attempt, proposal, is_fair)
                 {
                     add_step(Step::Accept { node: index, attempt, proposal }, &|node| {
@@ -231,6 +238,19 @@ impl<const N: usize> Model for Succession<N> {
                             attempt: recorded.max(attempt as u8),
                             accepted: (attempt as u8, proposal),
                         };
+                        node.is_adopted = false;
+                    });
+                }
+                // M4: the node records an approved change that differs from the one it has accepted.
+                if accepted.1 != 0
+                    && (accepted.1 != proposal || self.mutation == Mutation::DropRepeatedAcceptance)
+                    && (accepted.0 as usize) < attempt
+                    && !node.is_adopted
+                    && self.is_approved(state, attempt, proposal, is_fair)
+                {
+                    add_step(Step::DropAcceptance { node: index, attempt }, &|node| {
+                        node.knowledge =
+                            Knowledge { attempt: recorded.max(attempt as u8), accepted: (0, 0) };
                     });
                 }
             }
@@ -245,10 +265,23 @@ impl<const N: usize> Model for Succession<N> {
                     }
                     add_step(Step::Recover(index), &|node| {
                         (node.knowledge, node.is_recovering) = (knowledge, false);
+                        node.is_adopted = knowledge.accepted.1 != 0;
                         node.recovery_ack = Some(Knowledge::default());
                     });
                 }
                 continue;
+            }
+            if node.is_adopted {
+                let mut others = self.list_recovered_knowledge(state, index, is_fair);
+                others.extend(
+                    (self.mutation == Mutation::DropAdoptedAcceptance).then(Knowledge::default),
+                );
+                for other in others.iter().filter(|it| it.accepted < node.knowledge.accepted) {
+                    add_step(Step::LowerAdoption(index), &|node| {
+                        (node.knowledge.accepted, node.is_adopted) =
+                            (other.accepted, other.accepted.1 != 0);
+                    });
+                }
             }
             for attempt in node.knowledge.attempt as usize + 1..attempt_count {
                 add_step(Step::RecordAttempt { node: index, attempt }, &|node| {
@@ -304,9 +337,11 @@ pub(crate) fn list_checks() -> Vec<Check> {
         NoCarryOver,
         AcceptAfterAnnouncement,
         SupersededAcceptanceCounts,
+        DropRepeatedAcceptance,
         IgnoreIncarnations,
         RecoveryForgetsAcceptance,
         RecoveryForgetsAnnouncement,
+        DropAdoptedAcceptance,
     ];
     checks.extend(mutations.map(|mutation| {
         let run = move || Search::Exhaustive.run(&Succession::<3> { liar_count: 1, mutation });

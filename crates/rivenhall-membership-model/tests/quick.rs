@@ -41,3 +41,8 @@ fn token_of_a_sealed_chain_has_one_owner() {
 fn joiner_starts_settled_only_if_it_has_signed_nothing() {
     run_quick_checks("joining");
 }
+
+#[test]
+fn reports_of_several_epochs_confirm_only_what_later_voters_have() {
+    run_quick_checks("reports");
+}
