@@ -24,7 +24,7 @@ pub struct Proposal {
     pub attempt: u32,
     /// M4: without a change, the proposal announces its attempt.
     pub change: Option<Change>,
-    /// M9: the voters that a seal does not wait for, which count towards `f`. They are no part of the
+    /// M3, M9: the nodes that a promotion or a seal does not wait for, which count towards `f`. They are no part of the
     /// change, so an attempt that must repeat it can name a voter that has stopped answering.
     pub absent_voters: BTreeSet<NodeId>,
 }
@@ -57,9 +57,14 @@ impl Proposal {
         ensure(actual == expected, GovernanceError::Epoch { actual, expected })?;
         let (actual, expected) = (self.committee_digest, committee.digest());
         ensure(actual == expected, GovernanceError::CommitteeDigest { actual, expected })?;
-        let has_seal = self.change.as_ref().is_some_and(|change| !change.seals.is_empty());
-        let is_allowed = self.absent_voters.len() <= committee.max_faulty() * usize::from(has_seal)
-            && self.absent_voters.iter().all(|&node| committee.is_voter(node));
+        let is_awaited = |node: &NodeId| {
+            self.change.as_ref().is_some_and(|change| {
+                change.promoted_nodes.contains(node)
+                    || (!change.seals.is_empty() && committee.is_voter(*node))
+            })
+        };
+        let is_allowed = self.absent_voters.len() <= committee.max_faulty()
+            && self.absent_voters.iter().all(is_awaited);
         ensure(is_allowed, MembershipError::AbsentVoters(committee.max_faulty()))?;
         self.change.as_ref().map_or(Ok(()), |change| change.validate(committee))
     }

@@ -178,6 +178,12 @@ impl Change {
             let is_allowed = committee.get_role(node) == Some(Role::Learner)
                 && !self.removed_nodes.contains(&node);
             ensure(is_allowed, MembershipError::Promotion(node))?;
+            // O1, O5: a learner transfers no token, and no sibling takes over its chain.
+            let first = committee.get_firm_of(node)[0];
+            let stays_learner = committee.is_member(first)
+                && !self.is_next_voter(first, committee)
+                && !self.removed_nodes.contains(&first);
+            ensure(!stays_learner, MembershipError::FirstLearner { node, first })?;
         }
         for &node in &self.removed_nodes {
             ensure(committee.is_member(node), MembershipError::Removal(node))?;

@@ -107,6 +107,11 @@ pub enum MembershipError {
     Promotion(NodeId),
     #[error("node {0} can be an observer only from when it joins, and can then never be promoted")]
     Observer(NodeId),
+    #[error(
+        "node {node} cannot be promoted while node {first} stays a learner, because a firm's first node owns \
+         its producer names; promote or remove node {first} too"
+    )]
+    FirstLearner { node: NodeId, first: NodeId },
     #[error("node {0} cannot be removed: it is no member")]
     Removal(NodeId),
     #[error(
@@ -121,7 +126,7 @@ pub enum MembershipError {
         "the seal of node {0} needs a voter of its firm as the heir; promote that firm's learner first or in the same proposal"
     )]
     Heir(NodeId),
-    #[error("--absent needs a seal, and can name at most {0} voters")]
+    #[error("--absent can name at most {0} nodes: promoted learners, or voters if there is a seal")]
     AbsentVoters(usize),
     #[error(
         "the node holds shards for an absent member, and those tolerate the removal of {max_count} other \

@@ -24,12 +24,17 @@ pub struct Vote {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Acceptance {
     pub attempt: u32,
-    pub successor_digest: Digest,
+    /// M10: `None` if the signer has not checked the change, and its lost disk may have accepted it.
+    pub successor_digest: Option<Digest>,
 }
 
 impl Acceptance {
     pub(crate) fn new(attempt: u32, change: &Change, committee: &Committee) -> Self {
-        Self { attempt, successor_digest: change.compute_successor_digest(committee) }
+        Self { attempt, successor_digest: Some(change.compute_successor_digest(committee)) }
+    }
+
+    pub(crate) fn is_adopted(&self) -> bool {
+        self.successor_digest.is_none()
     }
 }
 
@@ -39,9 +44,13 @@ impl Vote {
         self.attempt == acceptance.attempt && self.acceptance == Some(acceptance)
     }
 
+    pub(crate) fn get_accepted_attempt(&self) -> Option<u32> {
+        self.acceptance.map(|it| it.attempt)
+    }
+
     /// Whether the signer has accepted nothing after `max_attempt`.
     pub(crate) fn has_no_acceptance_after(&self, max_attempt: Option<u32>) -> bool {
-        self.acceptance.map(|it| it.attempt) <= max_attempt
+        self.get_accepted_attempt() <= max_attempt
     }
 }
 

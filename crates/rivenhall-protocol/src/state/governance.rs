@@ -26,6 +26,8 @@ pub enum GovernanceRecord {
     Succession(Succession),
     /// M6: the node enters the epoch after its own. On `uncovered_forks`, evidence has replaced a cover.
     Entry { uncovered_forks: BTreeSet<NodeId> },
+    /// M10: the highest attempt in which a lost disk of this node may have helped to decide a change.
+    Adopt(Option<u32>),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -170,7 +172,13 @@ impl GovernanceState {
         }
         match (ballot.is_complete(committee), ballot.proposal.change.is_some()) {
             (false, _) => pending.push(ballot),
-            (true, true) => self.approved = Some(ballot),
+            (true, true) => {
+                self.approved = Some(ballot);
+                // M4: it would repeat a decided change, so the acceptance of another decides nothing.
+                let digest =
+                    self.get_approved_acceptance(committee).and_then(|it| it.successor_digest);
+                self.acceptance.take_if(|it| !it.is_adopted() && it.successor_digest != digest);
+            }
             (true, false) => self.announcement = Some(ballot),
         }
         pending.retain(|ballot| self.is_open(&ballot.proposal));
@@ -187,6 +195,10 @@ impl DurableState {
             GovernanceRecord::Accept => {
                 self.governance.acceptance =
                     self.governance.get_approved_acceptance(&self.committee);
+            }
+            GovernanceRecord::Adopt(attempt) => {
+                self.governance.acceptance =
+                    attempt.map(|attempt| Acceptance { attempt, successor_digest: None });
             }
             GovernanceRecord::Succession(succession) => {
                 self.committee = self.committee.apply_succession(succession);
@@ -210,10 +222,11 @@ impl DurableState {
 
     /// M9: a chain on which this node has delivered more than its seal allows.
     pub fn find_passed_seal(&self) -> Option<NodeId> {
-        let mut seals = self.committee.seals();
-        seals
-            .find(|seal| self.get_chain(seal.chain).delivered_height() > seal.end.height)
-            .map(|seal| seal.chain)
+        self.committee.seals().find(|seal| self.has_passed_seal(seal)).map(|seal| seal.chain)
+    }
+
+    pub(crate) fn has_passed_seal(&self, seal: &Seal) -> bool {
+        self.get_chain(seal.chain).delivered_height() > seal.end.height
     }
 
     /// M9: whether `chain` is sealed, and this node has delivered its end.

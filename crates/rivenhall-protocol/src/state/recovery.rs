@@ -203,6 +203,15 @@ impl DurableState {
             })
     }
 
+    /// S7, M9: whether the signer of `statement` knows the same voter incarnations of `nodes` as this node.
+    pub(crate) fn has_same_incarnations(
+        &self,
+        statement: &AckStatement,
+        mut nodes: impl Iterator<Item = NodeId>,
+    ) -> bool {
+        nodes.all(|node| statement.incarnations.get_incarnation(node) == self.get_incarnation(node))
+    }
+
     /// S5: the chains whose adopted tip is not yet delivered, forked, removed or superseded. This node may have
     /// delivered it before it lost its disk, so its next message must follow it (P4).
     pub(crate) fn list_unresolved_tips(&self) -> impl Iterator<Item = NodeId> {

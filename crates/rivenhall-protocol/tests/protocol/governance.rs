@@ -54,7 +54,7 @@ fn run_without_gossip(cluster: &mut Cluster, duration: Duration) {
 
 fn accept_window(fixture: &Fixture, attempt: u32, window_batches: usize) -> Vote {
     let successor_digest =
-        change_window(window_batches).compute_successor_digest(&fixture.committee);
+        Some(change_window(window_batches).compute_successor_digest(&fixture.committee));
     Vote { attempt, acceptance: Some(Acceptance { attempt, successor_digest }), ..Vote::default() }
 }
 
@@ -561,6 +561,57 @@ fn m10_recovery_adopts_the_acceptance_and_the_attempt_of_its_reports() {
 }
 
 #[test]
+fn m10_adopted_acceptance_is_a_report_until_a_quorum_of_replies_has_none() {
+    let fixture = create_governed_fixture(7, 1);
+    let mut cluster = start_current_cluster(&fixture);
+    let approved = approve_by_firms(&propose_window(&fixture, 0, 64), &[0, 1, 2, 3, 4]);
+    cluster.nodes[1].handle_frame(2, &create_frame(approved));
+    let announcement = create_frame(announce_attempt(&fixture, 1, &[0, 1, 2]));
+    (1..7).for_each(|node| cluster.nodes[node].handle_frame(0, &announcement));
+    cluster.nodes[0].restore_disk(0, true);
+    let get_last_vote = |cluster: &Cluster| list_votes(&cluster.nodes[0]).last();
+
+    // Every quorum of replies includes that of node 1.
+    run_without(&mut cluster, 6, 4 * SETTLING_TIME);
+    let acceptance = Some(Acceptance { attempt: 0, successor_digest: None });
+    assert_eq!(get_last_vote(&cluster), Some(Vote { attempt: 1, acceptance, ..Vote::default() }));
+    cluster.run_for(5 * SETTLING_TIME);
+    assert_eq!(get_last_vote(&cluster), Some(Vote { attempt: 1, ..Vote::default() }));
+}
+
+#[test]
+fn m4_later_approval_of_another_change_ends_the_report_of_an_acceptance() {
+    let fixture = create_governed_fixture(4, 1);
+    for (window_batches, expected) in [(64, accept_window(&fixture, 0, 64).acceptance), (65, None)]
+    {
+        let mut node = start_current_cluster(&fixture).nodes.swap_remove(0);
+        for ballot in [
+            approve_by_firms(&propose_window(&fixture, 0, 64), &[0, 1, 2]),
+            announce_attempt(&fixture, 2, &[0, 1]),
+            approve_by_firms(&propose_window(&fixture, 1, window_batches), &[0, 1, 2]),
+        ] {
+            node.receive_frame(1, &create_frame(ballot));
+        }
+        assert_eq!(list_votes(&node).last().unwrap().acceptance, expected);
+    }
+}
+
+#[test]
+fn r4_repeated_request_gets_the_ballots_once_per_interval() {
+    let fixture = create_governed_fixture(4, 1);
+    let mut node = Node::new(&fixture, 0);
+    node.receive_frame(1, &create_frame(announce_attempt(&fixture, 1, &[0, 1])));
+    let request = PeerMessage::Governance(GovernanceMessage::Request { epoch: 0 }.into());
+    for _ in 0..2 {
+        node.sent.clear();
+        (0..10).for_each(|_| node.handle_frame(2, &request));
+        let ballots = node.sent.iter().filter(|it| matches!(it.1, PeerMessage::Governance(_)));
+        assert_eq!(ballots.count(), 1);
+        node.run_for(Duration::from_millis(200));
+    }
+}
+
+#[test]
 fn m2_submission_that_lacks_approvals_is_refused_unless_it_is_partial() {
     let fixture = create_governed_fixture(4, 1);
     let (mut node, proposal) = (Node::new(&fixture, 0), propose_window(&fixture, 0, 64));
@@ -617,7 +668,10 @@ fn list_possible_successors(seed: u64) -> BTreeSet<Digest> {
     for node in &cluster.nodes[..3] {
         for vote in list_votes(node) {
             if let Some(it) = vote.acceptance.filter(|it| it.attempt == vote.attempt) {
-                acceptors.entry((it.attempt, it.successor_digest)).or_default().insert(node.id);
+                acceptors
+                    .entry((it.attempt, it.successor_digest.unwrap()))
+                    .or_default()
+                    .insert(node.id);
             }
         }
     }

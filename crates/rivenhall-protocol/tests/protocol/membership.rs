@@ -50,10 +50,32 @@ fn apply_change(cluster: &mut Cluster, change: Change, absent: &[usize]) {
     assert_eq!(cluster.nodes[0].get_epoch(), epoch + 1);
 }
 
+/// The first three firms approve `change`, without waiting for the nodes `absent`.
+fn submit_with_absent(
+    cluster: &mut Cluster,
+    change: Change,
+    absent: &[u16],
+) -> Result<(), GovernanceError> {
+    let absent_voters = absent.iter().copied().map(NodeId).collect();
+    let proposal =
+        Proposal { absent_voters, ..Proposal::new(cluster.nodes[0].committee(), 0, Some(change)) };
+    submit_ballots(&mut cluster.nodes[0], &[approve_by_firms(&proposal, &[0, 1, 2])])
+}
+
+fn list_awaited_nodes(node: &Node) -> Vec<u16> {
+    node.replica.status_view().get_governance_report().awaited_nodes.iter().map(|it| it.0).collect()
+}
+
 /// Adds the next node to `firm`, and starts it on an empty disk.
 fn join_cluster(cluster: &mut Cluster, firm: u16, absent: &[usize]) {
     let id = cluster.nodes.len() as u16;
     apply_change(cluster, add_learner(id, firm, cluster.nodes[0].committee()), absent);
+    start_learner(cluster, absent);
+    assert_eq!(cluster.nodes[usize::from(id)].replica.phase(), Phase::Learner);
+}
+
+fn start_learner(cluster: &mut Cluster, absent: &[usize]) {
+    let id = cluster.nodes.len() as u16;
     let mut node = Node::new(&Fixture { committee: cluster.nodes[0].committee().clone() }, id);
     (node.has_scripted_checks, node.now) = (false, cluster.nodes[0].now);
     node.restore_disk(0, true);
@@ -62,7 +84,6 @@ fn join_cluster(cluster: &mut Cluster, firm: u16, absent: &[usize]) {
     }
     cluster.nodes.push(node);
     run_among(cluster, absent);
-    assert_eq!(cluster.nodes[usize::from(id)].replica.phase(), Phase::Learner);
 }
 
 fn publish_number(cluster: &mut Cluster, index: usize, number: u64, absent: &[usize]) {
@@ -136,7 +157,9 @@ fn m11_added_node_skips_after_a_handover_of_its_empty_chain() {
     let mut cluster = start_current_cluster(&create_governed_fixture(4, 1));
     join_cluster(&mut cluster, 0, &[]);
     publish_number(&mut cluster, 1, 1, &[4]);
-    apply_change(&mut cluster, change_roles(&[4], &[]), &[4]);
+    submit_with_absent(&mut cluster, change_roles(&[4], &[]), &[4]).unwrap();
+    run_among(&mut cluster, &[4]);
+    assert_eq!(cluster.nodes[0].get_epoch(), 2);
     // O5: the opening of node 4 is overdue.
     run_among(&mut cluster, &[4]);
     assert!(is_unreleased_snapshot_requested(cluster));
@@ -206,6 +229,31 @@ fn m3_change_of_voters_waits_for_a_quorum_of_the_next_voters() {
     (0..3).for_each(|index| cluster.nodes[index].replica.handle_connected(NodeId(4)));
     run_among(&mut cluster, &[3]);
     assert_eq!(cluster.list_epochs(), [2, 2, 2, 1, 2]);
+}
+
+#[test]
+fn m11_promotion_waits_for_the_recovery_of_its_learner() {
+    let mut cluster = start_current_cluster(&create_governed_fixture(4, 1));
+    let change = add_learner(4, 4, cluster.nodes[0].committee());
+    apply_change(&mut cluster, change, &[]);
+    cluster.submit_change(0, change_roles(&[4], &[]));
+    run_among(&mut cluster, &[]);
+    assert_eq!((cluster.nodes[0].get_epoch(), list_awaited_nodes(&cluster.nodes[0])), (1, vec![4]));
+    start_learner(&mut cluster, &[]);
+    assert_eq!(cluster.list_epochs(), [2; 5]);
+}
+
+#[test]
+fn o1_first_node_of_a_firm_does_not_stay_a_learner_beside_a_voter() {
+    let mut fixture = create_governed_fixture(4, 1);
+    for id in [4, 5] {
+        fixture = fixture.decide_change(add_learner(id, 4, &fixture.committee)).1;
+    }
+    let error = MembershipError::FirstLearner { node: NodeId(5), first: NodeId(4) };
+    assert_eq!(change_roles(&[5], &[]).validate(&fixture.committee), Err(error.into()));
+    for change in [change_roles(&[4], &[]), change_roles(&[4, 5], &[]), change_roles(&[5], &[4])] {
+        assert_eq!(change.validate(&fixture.committee), Ok(()));
+    }
 }
 
 #[test]
@@ -370,29 +418,72 @@ fn m9_approved_seal_stops_deliveries_while_it_waits_for_a_voter() {
 }
 
 #[test]
+fn m10_node_beyond_an_accepted_seal_does_not_end_its_recovery() {
+    let (mut cluster, [batch], certificate) = hide_certificate();
+    cluster.submit_change(0, seal_chain(&cluster.nodes[0], 4, None));
+    // Only node 1 learns that every voter has stopped, so only it accepts.
+    cluster.run_with_network(SETTLING_TIME, |source, destination, message| {
+        let is_dropped = matches!(message, PeerMessage::Ack(_)) && destination != 1;
+        (![source, destination].contains(&4) && !is_dropped).then_some(MILLISECOND)
+    });
+    cluster.nodes[0].restore_disk(0, true);
+    cluster.nodes[0].handle_frame(2, &certificate);
+    cluster.nodes[0].handle_frame(2, &batch);
+    cluster.run_with_network(4 * SETTLING_TIME, |source, destination, _| {
+        ([source, destination].contains(&0) && ![source, destination].contains(&4))
+            .then_some(MILLISECOND)
+    });
+    assert_eq!(cluster.list_sequences(4), [1, 0, 0, 0, 0]);
+    let phase = cluster.nodes[0].replica.phase();
+    assert!(matches!(phase, Phase::Recovering { .. } | Phase::Halted), "{phase:?}");
+    assert!(!cluster.nodes[0].log.records.iter().any(|it| matches!(it, Record::Ack(_))));
+}
+
+/// Node 0, which has the ballot of a seal below the batch, and the fixture of its epoch.
+fn stop_at_seal() -> (Node, Fixture, [Batch; 1], Certificate) {
+    let (mut cluster, batches, certificate) = hide_certificate();
+    cluster.submit_change(0, seal_chain(&cluster.nodes[0], 4, None));
+    let fixture = Fixture { committee: cluster.nodes[0].committee().clone() };
+    (cluster.nodes.swap_remove(0), fixture, batches, certificate)
+}
+
+#[test]
+fn m9_node_resumes_only_if_more_than_f_intact_voters_are_beyond_the_seal() {
+    let (mut node, fixture, [batch], certificate) = stop_at_seal();
+    node.receive_frame(2, &certificate);
+    node.receive_frame(2, &batch);
+    let receive_report = |node: &mut Node, signer| {
+        node.receive_frame(signer, &fixture.sign_ack(signer, 1000, &[], &[&batch]));
+        node.get_member(4).delivered_height.0
+    };
+    assert_eq!(receive_report(&mut node, 1), 0);
+    node.receive_frame(1, &fixture.sign_announcement(1, 1));
+    assert_eq!([2, 3].map(|signer| receive_report(&mut node, signer)), [0, 1]);
+}
+
+#[test]
+fn m9_seal_waits_until_each_voter_knows_of_every_lost_disk() {
+    let (mut node, fixture, ..) = stop_at_seal();
+    node.receive_frame(3, &fixture.sign_announcement(3, 1));
+    let vote = Vote { sealing_attempt: Some(0), ..Vote::default() };
+    node.receive_frame(1, &sign_vote(&fixture, 1, &[], vote));
+    for signer in [2, 3] {
+        node.receive_frame(signer, &sign_vote(&fixture, signer, &[(3, 1)], vote));
+    }
+    assert_eq!(list_awaited_nodes(&node), [1]);
+}
+
+#[test]
 fn m9_absent_voter_that_has_delivered_beyond_the_seal_halts() {
     let (mut cluster, [batch], certificate) = hide_certificate();
     cluster.nodes[3].handle_frame(2, &certificate);
     cluster.nodes[3].handle_frame(2, &batch);
-    let proposal = Proposal::new(
-        cluster.nodes[0].committee(),
-        0,
-        Some(seal_chain(&cluster.nodes[0], 4, None)),
-    );
-    let name_absent = |ids: &[u16]| {
-        [approve_by_firms(
-            &Proposal {
-                absent_voters: ids.iter().copied().map(NodeId).collect(),
-                ..proposal.clone()
-            },
-            &[0, 1, 2],
-        )]
-    };
+    let change = seal_chain(&cluster.nodes[0], 4, None);
     assert_eq!(
-        submit_ballots(&mut cluster.nodes[0], &name_absent(&[2, 3])),
+        submit_with_absent(&mut cluster, change.clone(), &[2, 3]),
         Err(MembershipError::AbsentVoters(1).into())
     );
-    submit_ballots(&mut cluster.nodes[0], &name_absent(&[3])).unwrap();
+    submit_with_absent(&mut cluster, change, &[3]).unwrap();
     run_among(&mut cluster, &[3, 4]);
     run_among(&mut cluster, &[4]);
     assert_eq!(cluster.list_sequences(4), [0, 0, 0, 1, 0]);

@@ -21,6 +21,8 @@ use crate::wire::governance_message::GovernanceMessage;
 const GOSSIP_INTERVAL: Duration = Duration::from_secs(1);
 /// R3: what a false claim of a later epoch costs. It is about the longest round trip.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(250);
+/// R4: a request has a few bytes, and its response every ballot. An honest peer repeats none this soon.
+const RESPONSE_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, Default)]
 pub(in crate::replica) struct Gossip {
@@ -28,8 +30,29 @@ pub(in crate::replica) struct Gossip {
     timeout: Option<Duration>,
     /// From this node's ID to that of the last recipient, so that nodes choose different ones.
     offset: usize,
-    /// By peer, the epoch of the last request, and when it may be repeated.
-    requests: BTreeMap<NodeId, (u64, Duration)>,
+    requests: RateLimiter,
+    responses: RateLimiter,
+}
+
+/// By peer, the highest epoch since the last repetition, and when the next is allowed.
+#[derive(Clone, Debug, Default)]
+struct RateLimiter(BTreeMap<NodeId, (u64, Duration)>);
+
+impl RateLimiter {
+    /// A later `epoch` is admitted at once, so that a node learns each missed one in a round trip.
+    fn admit_message(
+        &mut self,
+        now: Duration,
+        peer: NodeId,
+        epoch: u64,
+        interval: Duration,
+    ) -> bool {
+        let is_admitted = self.0.get(&peer).is_none_or(|last| last.0 < epoch || last.1 <= now);
+        if is_admitted {
+            self.0.insert(peer, (epoch, now + interval));
+        }
+        is_admitted
+    }
 }
 
 impl Gossip {
@@ -59,7 +82,9 @@ impl Gossip {
                 self.request_state(now, peer, state, outbox);
             }
             &GovernanceMessage::Request { epoch } => {
-                send_response(peer, epoch, tally, state, outbox)
+                if self.responses.admit_message(now, peer, epoch, RESPONSE_INTERVAL) {
+                    send_response(peer, epoch, tally, state, outbox);
+                }
             }
             GovernanceMessage::LaterEpoch => self.request_state(now, peer, state, outbox),
         }
@@ -85,9 +110,7 @@ impl Gossip {
         state: &DurableState,
         outbox: &mut Outbox,
     ) {
-        let epoch = state.committee().epoch();
-        if self.requests.get(&peer).is_none_or(|&last| last <= (epoch, now)) {
-            self.requests.insert(peer, (epoch, now + REQUEST_INTERVAL));
+        if self.requests.admit_message(now, peer, state.committee().epoch(), REQUEST_INTERVAL) {
             send_request(peer, state, outbox);
         }
     }

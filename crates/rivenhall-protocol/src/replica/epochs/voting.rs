@@ -7,10 +7,11 @@ use crate::membership::change::{Change, Seal};
 use crate::membership::committee::Committee;
 use crate::membership::error::GovernanceError;
 use crate::membership::report::{GovernanceReport, ProposalProof};
-use crate::membership::succession::{Justification, Succession, Vote};
+use crate::membership::succession::{Acceptance, Justification, Succession, Vote};
 use crate::replica::broadcast::tally::Tally;
 use crate::replica::outbox::Outbox;
 use crate::replica::peers::Peers;
+use crate::replica::recovery::is_reply;
 use crate::state::record::Record;
 use crate::state::{DurableState, GovernanceRecord};
 use crate::types::ack::Ack;
@@ -76,16 +77,33 @@ pub(in crate::replica) fn advance_vote(
     state: &mut DurableState,
     outbox: &mut Outbox,
 ) {
+    lower_adopted_attempt(tally, state, outbox);
     let (governance, vote) = (state.governance(), state.governance().get_vote());
     if !state.has_epoch_ended()
         && state.is_voter()
         && governance.get_approved_attempt() == Some(vote.attempt)
-        && vote.acceptance.is_none_or(|it| it.attempt < vote.attempt)
+        && vote.acceptance.is_none_or(|it| it.attempt < vote.attempt || it.is_adopted())
         && governance
             .get_approved_change()
             .is_some_and(|it| list_awaited_nodes(it, (tally, peers, state)).is_empty())
     {
         append_record(GovernanceRecord::Accept, state, outbox);
+    }
+}
+
+/// M10: any `q` replies could have ended the recovery. A liar's invented acceptance would otherwise make
+/// every later attempt repeat a change that no node may accept.
+fn lower_adopted_attempt(tally: &Tally, state: &mut DurableState, outbox: &mut Outbox) {
+    let Some(adopted) = state.governance().get_vote().acceptance.filter(Acceptance::is_adopted)
+    else {
+        return;
+    };
+    let acks =
+        list_current_acks(tally, state, |vote| vote.get_accepted_attempt() < Some(adopted.attempt));
+    let replies = acks.filter(|ack| ack.signer() != state.node() && is_reply(ack, state));
+    let attempts = Vec::from_iter(replies.map(|it| it.progress.status.vote.get_accepted_attempt()));
+    if attempts.len() >= state.committee().quorum() {
+        append_record(GovernanceRecord::Adopt(attempts.into_iter().max().flatten()), state, outbox);
     }
 }
 
@@ -95,58 +113,72 @@ fn list_awaited_nodes(change: &Change, view @ (_, _, state): Observations) -> BT
     let next_voters = committee.node_ids().filter(|&node| change.is_next_voter(node, committee));
     let (available, mut awaited): (BTreeSet<_>, BTreeSet<_>) =
         next_voters.partition(|&node| is_available(node, view));
+    let approved = state.governance().approved.as_ref();
+    let is_present =
+        |node: &NodeId| approved.is_none_or(|it| !it.proposal.absent_voters.contains(node));
     // M3. With the same voters, the `q` acceptances show as much.
     let has_same_voters = change.promoted_nodes.is_empty() && change.removed_nodes.is_empty();
     if has_same_voters
         || available.len() >= Committee::compute_quorum(available.len() + awaited.len())
     {
-        awaited.clear();
+        // M11: a learner that is still recovering would be a fault of the next epoch from its start.
+        awaited.retain(|node| change.promoted_nodes.contains(node) && is_present(node));
     }
-    let approved = state.governance().approved.as_ref();
-    let is_absent =
-        |node: &NodeId| approved.is_some_and(|it| it.proposal.absent_voters.contains(node));
+    let voters = committee.voter_ids().chain(change.promoted_nodes.iter().copied());
+    let present = Vec::from_iter(voters.filter(is_present));
     for seal in &change.seals {
-        let voters = committee.voter_ids().filter(|node| !is_absent(node));
-        awaited
-            .extend(voters.chain([state.node()]).filter(|&node| !is_within_seal(node, seal, view)));
+        let nodes = present.iter().copied().chain([state.node()]);
+        awaited.extend(nodes.filter(|&node| !is_within_seal(node, seal, &present, view)));
     }
     awaited
 }
 
+/// The newest ack of `node`, unless this node knows that its disk is lost (B8).
+fn find_intact_ack<'a>(node: NodeId, tally: &'a Tally, state: &DurableState) -> Option<&'a Ack> {
+    let ack = &tally.get_newest_ack(node)?.0;
+    (ack.statement.version().0 >= state.get_incarnation(node)).then_some(ack)
+}
+
 fn is_available(node: NodeId, (tally, peers, state): Observations) -> bool {
-    let is_in_epoch = tally
-        .get_newest_ack(node)
+    let is_in_epoch = find_intact_ack(node, tally, state)
         .is_some_and(|it| it.statement.epoch == state.committee().epoch());
     node == state.node() || (is_in_epoch && peers[node].is_connected && !peers.is_lagging(node))
 }
 
 /// M9: whether `voter` has stopped at the seal without having passed it. So the seal covers whatever it has
-/// shown or reported, and it will not have to halt.
-fn is_within_seal(voter: NodeId, seal: &Seal, (tally, _, state): Observations) -> bool {
+/// shown or reported, and it will not have to halt. It must know of every lost disk among the `present`
+/// voters, whose earlier acks could make it resume.
+fn is_within_seal(
+    voter: NodeId,
+    seal: &Seal,
+    present: &[NodeId],
+    (tally, _, state): Observations,
+) -> bool {
     if voter == state.node() && state.get_chain(seal.chain).delivered_tip() != seal.end {
         return false;
     }
     tally.get_newest_ack(voter).is_some_and(|ack| {
-        let status = &ack.progress.status;
-        state.is_current(&ack.statement)
-            && status.vote.sealing_attempt == state.governance().get_approved_attempt()
+        ack.statement.epoch == state.committee().epoch()
+            && state.has_same_incarnations(&ack.statement, present.iter().copied())
+            && ack.progress.status.vote.sealing_attempt == state.governance().get_approved_attempt()
             && ack.progress.delivered[seal.chain] <= seal.end.height
-            && !status.unsettled_chains.contains(&seal.chain)
     })
 }
 
-/// M9: whether an approved seal keeps this node from delivering the next batch of `chain`. If an honest voter
-/// has delivered that, no node accepts the seal.
+/// M9: whether an approved seal keeps this node from delivering the next batch of `chain`. If `f+1` voters
+/// have delivered that, one of them is honest and present, and no node accepts the seal.
 pub(in crate::replica) fn is_stopped_by_seal(
     chain: NodeId,
     tally: &Tally,
     state: &DurableState,
 ) -> bool {
     state.governance().list_approved_seals().iter().any(|seal| {
-        let height = state.get_chain(chain).delivered_height();
+        let (committee, height) = (state.committee(), state.get_chain(chain).delivered_height());
+        let acks = committee.voter_ids().filter_map(|voter| find_intact_ack(voter, tally, state));
         seal.chain == chain
             && height >= seal.end.height
-            && height >= tally.compute_known_height(chain)
+            && acks.filter(|ack| ack.progress.delivered[chain] > seal.end.height).count()
+                <= committee.max_faulty()
     })
 }
 

@@ -11,6 +11,7 @@ use super::coverage::{Reports, is_reply};
 use super::exchange::{ANNOUNCEMENT_INTERVAL, send_announcement};
 use super::settlement::Settlement;
 use crate::crypto::SigningKey;
+use crate::membership::succession::Vote;
 use crate::replica::broadcast::intake;
 use crate::replica::broadcast::tally::Tally;
 use crate::replica::outbox::Outbox;
@@ -78,14 +79,18 @@ impl Adoption {
         self.announcement.take_if(|announcement| announcement.incarnation < highest);
         self.reports.remove_earlier_epochs(state.committee().epoch());
         let peers = state.committee().node_ids();
-        let report_count = peers.filter(|&peer| self.has_report(peer, tally, state)).count();
+        let mut accepted_attempts =
+            Vec::from_iter(peers.filter_map(|peer| {
+                Some(self.find_vote(peer, tally, state)?.get_accepted_attempt())
+            }));
+        let report_count = accepted_attempts.len();
         let quorum = state.committee().quorum();
         self.covered_count = self.announcement.as_ref().map_or(0, |_| report_count.min(quorum));
         if self.covered_count == quorum {
             if let Some(record) = settlement.create_record(self.revealed, state) {
                 outbox.append_record(state, record);
             }
-            complete_recovery(state, outbox);
+            complete_recovery(*accepted_attempts.select_nth_unstable(quorum - 1).1, state, outbox);
             return self.announcement.take();
         } else if report_count >= quorum || highest == Incarnation(0) {
             self.start_round(now, key, state, outbox);
@@ -120,18 +125,25 @@ impl Adoption {
         self.announce_at = now;
     }
 
-    /// Whether an ack of `peer` names this node's incarnation, and satisfies B8 and M10. If that incarnation is
-    /// the final one, the ack must also be covered.
-    fn has_report(&mut self, peer: NodeId, tally: &Tally, state: &DurableState) -> bool {
-        let is_usable = |ack: &VerifiedAck| is_reply(ack, state) && !ack.statement.is_final;
-        let Some(newest) = tally.get_newest_ack(peer).filter(|ack| is_usable(ack)) else {
-            return false;
+    /// The vote in an ack of `peer` that names this node's incarnation, and satisfies B8 and M10. If that
+    /// incarnation is the final one, the ack must also be covered.
+    fn find_vote(&mut self, peer: NodeId, tally: &Tally, state: &DurableState) -> Option<Vote> {
+        // M9: an acceptance may rest on the lost disk's statement that it has stopped at the seal.
+        let seals = state.governance().list_approved_seals();
+        let has_passed_seal = seals.iter().any(|seal| state.has_passed_seal(seal));
+        let is_usable = |ack: &VerifiedAck| {
+            is_reply(ack, state)
+                && !ack.statement.is_final
+                && !(has_passed_seal && ack.progress.status.vote.acceptance.is_some())
         };
+        let newest = tally.get_newest_ack(peer).filter(|ack| is_usable(ack))?;
         let report = self.reports.insert_ack(newest, |ack| !is_usable(ack), state);
         // M10: the lost disk may have accepted a change, or named an attempt.
-        let has_proofs = state.governance().covers_vote(report.ack.progress.status.vote);
-        state.is_current(&report.ack.statement)
-            && (self.announcement.is_none() || (has_proofs && report.update_coverage(state)))
+        let vote = report.ack.progress.status.vote;
+        let has_proofs = state.governance().covers_vote(vote);
+        let is_report = state.is_current(&report.ack.statement)
+            && (self.announcement.is_none() || (has_proofs && report.update_coverage(state)));
+        is_report.then_some(vote)
     }
 }
 
@@ -167,10 +179,12 @@ fn adopt_tips(tally: &Tally, state: &mut DurableState, outbox: &mut Outbox) {
     }
 }
 
-fn complete_recovery(state: &mut DurableState, outbox: &mut Outbox) {
-    // M10: repeating any approved change is safe, because none differs from an earlier decision (M4).
-    if state.governance().approved.is_some() {
-        outbox.append_record(state, Record::Governance(GovernanceRecord::Accept.into()));
+/// `q` of the covered acks report no acceptance after `accepted_attempt`.
+fn complete_recovery(accepted_attempt: Option<u32>, state: &mut DurableState, outbox: &mut Outbox) {
+    // M10: a liar may have invented that acceptance, so it is no vote.
+    if accepted_attempt > state.governance().get_vote().get_accepted_attempt() {
+        let record = GovernanceRecord::Adopt(accepted_attempt);
+        outbox.append_record(state, Record::Governance(record.into()));
     }
     if !state.unreported_chains().is_empty() {
         outbox.append_record(state, Record::Recovery(RecoveryRecord::Unreported([].into())));

@@ -13,7 +13,7 @@ use crate::replica::broadcast::lineage::Lineage;
 use crate::replica::epochs::send_request;
 use crate::replica::outbox::Outbox;
 use crate::state::DurableState;
-use crate::types::ack::VerifiedAck;
+use crate::types::ack::{Ack, VerifiedAck};
 use crate::types::ack_tips::TipEntry;
 use crate::types::counters::Counter;
 use crate::types::header::{Slot, Tip};
@@ -217,7 +217,7 @@ pub(super) fn covers_entry(
 }
 
 /// S3: whether the signer had recorded this node's incarnation.
-pub(super) fn is_reply(ack: &VerifiedAck, state: &DurableState) -> bool {
+pub(in crate::replica) fn is_reply(ack: &Ack, state: &DurableState) -> bool {
     ack.statement.incarnations.get_incarnation(state.node()) == state.get_incarnation(state.node())
 }
 

@@ -16,6 +16,7 @@ use std::time::Duration;
 use self::adoption::Adoption;
 use self::announcers::Announcers;
 use self::coverage::Reports;
+pub(super) use self::coverage::is_reply;
 use self::entry::Entry;
 use self::exchange::Exchange;
 pub(super) use self::exchange::{ANNOUNCEMENT_INTERVAL, send_announcement};

@@ -127,10 +127,7 @@ impl Settlement {
 /// no honest holder, but the node whose chain it has forked may be.
 fn list_awaited_peers(tally: &Tally, state: &DurableState) -> Vec<(NodeId, Option<NodeId>)> {
     let has_same_incarnations = |ack: &&Arc<VerifiedAck>| {
-        state
-            .committee()
-            .voter_ids()
-            .all(|it| ack.statement.incarnations.get_incarnation(it) == state.get_incarnation(it))
+        state.has_same_incarnations(&ack.statement, state.committee().voter_ids())
     };
     let get_reply = |peer| (peer, tally.get_newest_ack(peer).filter(has_same_incarnations));
     let peers = state.committee().voter_ids().filter(|&peer| peer != state.node());

@@ -203,7 +203,8 @@ impl Fixture {
     }
 
     pub(crate) fn sign_announcement(&self, node: u16, incarnation: u64) -> SignedAnnouncement {
-        let announcement = Announcement::new(0, NodeId(node), Incarnation(incarnation));
+        let announcement =
+            Announcement::new(self.committee.epoch(), NodeId(node), Incarnation(incarnation));
         Signed::new(announcement, &self.committee, &create_key(node))
     }
 

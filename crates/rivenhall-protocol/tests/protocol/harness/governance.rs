@@ -81,7 +81,7 @@ pub(crate) fn prove_votes(fixture: &Fixture, votes: [Vote; 3]) -> Vec<StatusProo
 impl Fixture {
     /// The succession that `q` nodes sign for `change`, and the fixture of the next epoch.
     pub(crate) fn decide_change(&self, change: Change) -> (PeerMessage, Self) {
-        let successor_digest = change.compute_successor_digest(&self.committee);
+        let successor_digest = Some(change.compute_successor_digest(&self.committee));
         let vote = Vote {
             attempt: 0,
             acceptance: Some(Acceptance { attempt: 0, successor_digest }),

@@ -51,7 +51,7 @@ pub(crate) struct Arguments {
     /// End the chain of a removed node at its last delivered batch, and give its producers to a sibling
     #[arg(long = "seal", value_name = "NODE")]
     sealed_nodes: Vec<u16>,
-    /// Seal without waiting for this voter; if it has delivered more, it must start on an empty disk
+    /// Seal or promote without waiting for this node; if it has delivered beyond a seal, it must start on an empty disk
     #[arg(long = "absent", value_name = "NODE")]
     absent_voters: Vec<u16>,
     /// Raise the protocol version, after which no node can go back to a release that lacks it
