@@ -66,6 +66,9 @@ struct Arguments {
     /// Leave the node and its subscriber this percentage of one core during the load. Needs root
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..100))]
     core_percent: Option<u32>,
+    /// The first of three ports per node [default: reserved among those for tests]
+    #[arg(long)]
+    base_port: Option<u16>,
 }
 
 /// As the node sees them.
@@ -325,12 +328,21 @@ async fn run_on_thread(task: impl FnOnce() -> Result<()> + Send + 'static) -> Re
 
 #[tokio::main(worker_threads = 3)]
 async fn main() -> Result<()> {
-    let Arguments { node_binary, load, disk_budget, local_node_count, unix_socket, core_percent } =
-        Arguments::parse();
+    let Arguments {
+        node_binary,
+        load,
+        disk_budget,
+        local_node_count,
+        unix_socket,
+        core_percent,
+        base_port,
+    } = Arguments::parse();
     let regions: Regions = toml::from_str(include_str!("../../../data/regions.toml"))?;
     let (directory, node_count) = (tempfile::tempdir()?, usize::from(load.nodes));
-    let ports = reserve_ports(node_count * PORTS_PER_NODE)?;
-    let mut plan = ClusterPlan::new_local(node_count, 2, ports.first_port())?;
+    let ports =
+        base_port.is_none().then(|| reserve_ports(node_count * PORTS_PER_NODE)).transpose()?;
+    let first_port = ports.as_ref().map(|it| it.first_port()).or(base_port).expect("one is given");
+    let mut plan = ClusterPlan::new_local(node_count, 2, first_port)?;
     plan.storage.disk_budget = Some(disk_budget);
     plan.protocol.ack_interval = Some(Duration::from_millis(load.interval_ms));
     (0..).zip(&mut plan.nodes).for_each(|(index, node)| node.region = regions.format_name(index));
