@@ -91,13 +91,15 @@ pub(super) fn diagnose_members(
         limits: state.find_limit_usage(node, 0).into_iter().collect(),
     };
     let mut members = Vec::from_iter(committee.node_ids().map(diagnose_member));
-    for chain in committee.node_ids() {
-        let known_height = members[chain.index()].known_height;
-        let mut heights = tally.get_claims(chain).delivered.to_vec();
-        heights[state.node().index()] = state.get_chain(chain).delivered_height();
-        for (member, height) in members.iter_mut().zip(heights) {
-            member.lag_batch_count += known_height.0.saturating_sub(height.0);
-        }
+    let known_heights = Vec::from_iter(members.iter().map(|member| member.known_height));
+    for (member, node) in members.iter_mut().zip(committee.node_ids()) {
+        let heights = match node == state.node() {
+            true => state.delivered_position().as_slice(),
+            false => tally.get_delivered_claims(node),
+        };
+        let lags =
+            known_heights.iter().zip(heights).map(|(known, it)| known.0.saturating_sub(it.0));
+        member.lag_batch_count = lags.sum();
     }
     members
 }

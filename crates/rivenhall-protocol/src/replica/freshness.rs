@@ -102,10 +102,9 @@ impl FreshnessTracker {
         if let PeerMessage::Ack(ack) = message
             && let Some(connection) = self.connections.get_mut(&ack.signer())
         {
-            let newest = tally.get_newest_ack(ack.signer());
             connection.has_direct_ack |= peer == ack.signer();
-            connection.has_new_ack = connection.has_new_ack
-                || newest.is_none_or(|it| it.statement.version() < ack.statement.version());
+            connection.has_new_ack |=
+                tally.get_newest_version(ack.signer()) < Some(ack.statement.version());
         }
     }
 

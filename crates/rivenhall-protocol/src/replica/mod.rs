@@ -210,8 +210,7 @@ impl Replica {
     ) -> TrafficKind {
         let is_held = |it: &Header| self.intake.holds_height(it.sender, it.height, &self.state);
         let is_superseded = |ack: &Ack| {
-            let newest = self.tally.get_newest_ack(ack.signer());
-            newest.is_some_and(|it| it.statement.version() >= ack.statement.version())
+            self.tally.get_newest_version(ack.signer()) >= Some(ack.statement.version())
         };
         let kind = match message {
             PeerMessage::Batch(batch) if is_held(batch.header()) => TrafficKind::DuplicateBatch,
@@ -828,9 +827,9 @@ impl Replica {
         }
         let (own_report, announcers) =
             (recovery.get_own_report(state), recovery.recent_announcers());
-        outbox.unsynced_deliveries.take_reported(|chain, height| {
-            tally.has_reports((chain, height), false, own_report, announcers, state)
-        })
+        outbox
+            .unsynced_deliveries
+            .take_reported(tally.create_report_check(false, own_report, announcers, state))
     }
 
     /// The next output whose preceding records are durable.

@@ -170,7 +170,10 @@ impl Prober {
             let first_index = self.unprobed_peers.partition_point(|&peer| peer < state.node());
             self.unprobed_peers.rotate_left(first_index);
         }
-        let first_index = self.unprobed_peers.len().saturating_sub(MAX_PROBES_PER_TICK);
+        // All nodes probe at the same time, so a long interval has smaller bursts: 25 at 1,000 nodes.
+        let burst_ratio = (2 * PROBE_INTERVAL).div_duration_f64(get_interval(committee)).min(1.0);
+        let probe_count = (MAX_PROBES_PER_TICK as f64 * burst_ratio).ceil() as usize;
+        let first_index = self.unprobed_peers.len().saturating_sub(probe_count);
         for peer in self.unprobed_peers.split_off(first_index) {
             if !self.due_peers.contains(&peer) {
                 outbox.send_immediately(peer, PeerMessage::Probe(Probe::DeferredRequest(round)));
@@ -208,8 +211,8 @@ impl Prober {
     /// D1: a time that `f+1` peers' clocks had not passed, so that liars alone cannot lower it.
     pub(super) fn compute_peer_unix_ms(&self, committee: &Committee) -> Option<u64> {
         let mut times = Vec::from_iter(self.list_voters(committee).filter_map(|it| it.unix_ms));
-        times.sort_unstable();
-        times.get(committee.max_faulty()).copied()
+        let rank = Some(committee.max_faulty()).filter(|&rank| rank < times.len())?;
+        Some(*times.select_nth_unstable(rank).1)
     }
 
     fn list_voters(&self, committee: &Committee) -> impl Iterator<Item = &PeerResponses> {

@@ -269,7 +269,9 @@ impl Step<'_> {
         let heights =
             self.reader.store.catalog.read().find_progress_within(self.stable).to_heights();
         self.save_releases(&heights)?;
-        if self.request.now >= *next_save_at && self.has_unsaved_release() {
+        // The search is quadratic in the committee's size, like the scan that brings new releases.
+        let has_scanned = !self.request.peer_releases.is_empty();
+        if has_scanned && self.request.now >= *next_save_at && self.has_unsaved_release() {
             *next_save_at = self.request.now + RELEASE_SAVE_INTERVAL;
             self.write_releases()?;
         }

@@ -1,17 +1,43 @@
 //! The heights that every node claims to have acked and delivered, on every chain.
 
+use std::ops::Index;
+
 use crate::types::ids::{Height, NodeId};
 
 const HEIGHTS_PER_CACHE_LINE: usize = 64 / size_of::<Height>();
 
-/// Unproven heights of one chain, indexed by the node that claims them.
+/// Unproven heights of one chain.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Claims<'a> {
-    pub(crate) acked: &'a [Height],
-    pub(crate) delivered: &'a [Height],
+    pub(crate) acked: Column<'a>,
+    pub(crate) delivered: Column<'a>,
 }
 
-/// A row for each chain, and a column for each node.
+/// One chain's heights, indexed by the node that claims them.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Column<'a> {
+    /// From that of node 0 to the end of the matrix.
+    heights: &'a [Height],
+    row_length: usize,
+}
+
+impl<'a> Column<'a> {
+    pub(crate) fn iter(self) -> impl Iterator<Item = &'a Height> {
+        self.heights.iter().step_by(self.row_length)
+    }
+}
+
+impl Index<usize> for Column<'_> {
+    type Output = Height;
+
+    #[inline]
+    fn index(&self, node_index: usize) -> &Height {
+        &self.heights[node_index * self.row_length]
+    }
+}
+
+/// A row for each node, because every ack and batch writes one. A scan reads the columns in order, so
+/// eight of them share their cache lines.
 #[derive(Clone, Debug)]
 pub(super) struct HeightMatrix {
     heights: Vec<Height>,
@@ -27,11 +53,15 @@ impl HeightMatrix {
     }
 
     #[inline]
-    pub(super) fn get_row(&self, chain: NodeId) -> &[Height] {
-        &self.heights[chain.index() * self.row_length..][..self.node_count]
+    pub(super) fn get_column(&self, chain: NodeId) -> Column<'_> {
+        Column { heights: &self.heights[chain.index()..], row_length: self.row_length }
     }
 
-    pub(super) fn iter_column(&mut self, node: NodeId) -> impl Iterator<Item = &mut Height> {
-        self.heights.chunks_exact_mut(self.row_length).map(move |row| &mut row[node.index()])
+    pub(super) fn get_row(&self, node: NodeId) -> &[Height] {
+        &self.heights[node.index() * self.row_length..][..self.node_count]
+    }
+
+    pub(super) fn get_row_mut(&mut self, node: NodeId) -> &mut [Height] {
+        &mut self.heights[node.index() * self.row_length..][..self.node_count]
     }
 }

@@ -59,7 +59,7 @@ impl Confirmations {
     }
 
     pub(crate) fn update_stall(&mut self, now: Duration) {
-        let oldest_index = self.queue.get_oldest().map(|it| it.index);
+        let oldest_index = self.queue.get_oldest_index();
         let wait = self.wait.filter(|wait| Some(wait.0) == oldest_index);
         self.wait = wait.or(oldest_index.map(|index| (index, now)));
         self.is_stalled = self.wait.is_some_and(|wait| now >= wait.1 + COMPARISON_TIMEOUT);
@@ -67,7 +67,7 @@ impl Confirmations {
 
     /// The index of the first delivery that clients cannot read yet, if there is one.
     pub(crate) fn get_first_hidden_index(&self) -> Option<LogIndex> {
-        self.unsynced.iter().map(|it| it.1).chain(self.queue.get_oldest().map(|it| it.index)).min()
+        self.unsynced.iter().map(|it| it.1).chain(self.queue.get_oldest_index()).min()
     }
 
     /// Takes an `output` that can give a client a receipt, and returns any other. So a refusal may
@@ -124,10 +124,10 @@ pub(in crate::replica) fn confirm_deliveries(
     state: &mut DurableState,
     outbox: &mut Outbox,
 ) {
-    let confirmed = outbox.confirmations.queue.take_reported(|it| {
-        let batch = (it.last_id.sender, it.height);
-        tally.has_reports(batch, true, own_report, recent_announcers, state)
-    });
+    let confirmed = {
+        let mut has_reports = tally.create_report_check(true, own_report, recent_announcers, state);
+        outbox.confirmations.queue.take_reported(|chain, (_, height)| has_reports(chain, height))
+    };
     if let Some(first_index) = confirmed.iter().map(|it| it.index).min() {
         let index = outbox.append_record(state, Record::Confirmation(list_last_ids(&confirmed)));
         outbox.confirmations.unsynced.push_back((index, first_index));
@@ -138,10 +138,8 @@ pub(in crate::replica) fn confirm_deliveries(
         && state.committee().has_early_showing()
         && matches!(own_report, OwnReport::Valid)
     {
-        let shown = outbox.confirmations.queue.mark_shown(|delivery| {
-            let (chain, slot) = (delivery.last_id.sender, (delivery.incarnation, delivery.height));
-            tally.has_eligible_reports(chain, slot, recent_announcers, state)
-        });
+        let has_reports = tally.create_eligible_report_check(recent_announcers, state);
+        let shown = outbox.confirmations.queue.mark_shown(has_reports);
         if !shown.is_empty() {
             outbox.append_record(state, Record::Showing(list_last_ids(&shown)));
         }

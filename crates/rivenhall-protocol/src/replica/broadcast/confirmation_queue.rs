@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use crate::state::record::Delivery;
 use crate::state::{DurableState, PendingBatch};
+use crate::types::header::Slot;
 use crate::types::ids::{Height, Incarnation, LogIndex, MessageId, NodeId, Sequence};
 use crate::types::names::ProducerKey;
 use crate::types::summary::RequiredNumber;
@@ -21,12 +22,12 @@ const BASE_MAX_ITEM_COUNT: usize = 1 << 18;
 const DENSE_DELIVERIES_PER_CHAIN: usize = 4;
 
 #[derive(Clone, Debug)]
-pub(super) struct UnconfirmedDelivery {
-    pub(super) height: Height,
-    pub(super) incarnation: Incarnation,
-    pub(super) last_id: MessageId,
+struct UnconfirmedDelivery {
+    height: Height,
+    incarnation: Incarnation,
+    last_id: MessageId,
     /// At most the index of its record.
-    pub(super) index: LogIndex,
+    index: LogIndex,
     /// Above the sequence of `last_id` if the batch is empty.
     first_sequence: Sequence,
     /// Those on other chains that were unconfirmed at the delivery. Mostly there is none.
@@ -88,35 +89,36 @@ impl ChainQueue {
 }
 
 /// The deliveries that have passed one rule, as have their prerequisites. Indexed by chain.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 struct Frontier {
     /// This many leading deliveries have passed.
     passed_counts: Vec<usize>,
     /// The height of the next one, or the maximum if there is none.
     first_heights: Vec<Height>,
+    /// Its incarnation, unless it is empty, and its index. Every step reads these for every chain, and
+    /// would otherwise have a cache miss for each.
+    first_incarnations: Vec<Option<Incarnation>>,
+    first_indexes: Vec<Option<LogIndex>>,
     /// This many of its leading prerequisites are known to have passed.
     prerequisite_counts: Vec<usize>,
 }
 
 impl Frontier {
-    fn new(chain_count: usize) -> Self {
-        Self {
-            passed_counts: vec![0; chain_count],
-            first_heights: vec![Height(u64::MAX); chain_count],
-            prerequisite_counts: vec![0; chain_count],
-        }
-    }
-
     fn add_chains(&mut self, chain_count: usize) {
         self.passed_counts.resize(chain_count, 0);
         self.first_heights.resize(chain_count, Height(u64::MAX));
+        self.first_incarnations.resize(chain_count, None);
+        self.first_indexes.resize(chain_count, None);
         self.prerequisite_counts.resize(chain_count, 0);
     }
 
     fn set_passed_count(&mut self, chain_index: usize, chain: &ChainQueue, count: usize) {
         (self.passed_counts[chain_index], self.prerequisite_counts[chain_index]) = (count, 0);
-        self.first_heights[chain_index] =
-            chain.deliveries.get(count).map_or(Height(u64::MAX), |it| it.height);
+        let first = chain.deliveries.get(count);
+        self.first_heights[chain_index] = first.map_or(Height(u64::MAX), |it| it.height);
+        self.first_incarnations[chain_index] =
+            first.filter(|it| !it.is_empty()).map(|it| it.incarnation);
+        self.first_indexes[chain_index] = first.map(|it| it.index);
     }
 
     /// Passes every delivery that `has_reports`, and appends it to `passed`. An empty batch needs no
@@ -124,37 +126,36 @@ impl Frontier {
     fn advance(
         &mut self,
         chains: &[ChainQueue],
-        mut has_reports: impl FnMut(&UnconfirmedDelivery) -> bool,
+        mut has_reports: impl FnMut(NodeId, Slot) -> bool,
         passed: &mut Vec<ReportedDelivery>,
     ) {
-        // Reports do not change meanwhile, so only a chain that waits for another is examined again.
-        let mut blocked_chains = Vec::new();
-        let mut advance_chain = |frontier: &mut Self, index: usize, blocked: &mut Vec<usize>| {
-            let (chain, initial_count) = (&chains[index], frontier.passed_counts[index]);
-            while let Some(delivery) = chain.deliveries.get(frontier.passed_counts[index]) {
-                if !frontier.check_prerequisites(index, delivery) {
-                    blocked.push(index);
-                    break;
-                }
-                if !delivery.is_empty() {
-                    if !has_reports(delivery) {
-                        break;
-                    }
-                    passed.push(delivery.to_reported());
-                }
-                frontier.set_passed_count(index, chain, frontier.passed_counts[index] + 1);
-            }
-            frontier.passed_counts[index] > initial_count
+        let mut is_reported = |frontier: &Self, index: usize| {
+            let height = frontier.first_heights[index];
+            height < Height(u64::MAX)
+                && frontier.first_incarnations[index].is_none_or(|incarnation| {
+                    has_reports(NodeId(index as u16), (incarnation, height))
+                })
         };
-        let mut has_progressed = false;
-        for index in 0..chains.len() {
-            has_progressed |= self.first_heights[index] < Height(u64::MAX)
-                && advance_chain(self, index, &mut blocked_chains);
-        }
+        // Reports do not change meanwhile, so only a chain that waits for another is examined again.
+        let mut reported_chains =
+            Vec::from_iter((0..chains.len()).filter(|&it| is_reported(self, it)));
+        let mut has_progressed = true;
         while std::mem::take(&mut has_progressed) {
-            for index in std::mem::take(&mut blocked_chains) {
-                has_progressed |= advance_chain(self, index, &mut blocked_chains);
-            }
+            reported_chains.retain(|&index| {
+                loop {
+                    let (chain, count) = (&chains[index], self.passed_counts[index]);
+                    let delivery = &chain.deliveries[count];
+                    if !self.check_prerequisites(index, delivery) {
+                        return true;
+                    }
+                    passed.extend((!delivery.is_empty()).then(|| delivery.to_reported()));
+                    self.set_passed_count(index, chain, count + 1);
+                    has_progressed = true;
+                    if !is_reported(self, index) {
+                        return false;
+                    }
+                }
+            });
         }
     }
 
@@ -167,7 +168,7 @@ impl Frontier {
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct ConfirmationQueue {
     /// After a restart or an overflow, the last delivery of each chain that has an unconfirmed
     /// message. Their prerequisites are unknown, so they are confirmed together, before any other.
@@ -199,15 +200,12 @@ impl ConfirmationQueue {
                 run_count: 0,
             })
         };
-        let chain_count = state.committee().size();
-        Self {
+        let mut queue = Self {
             group: state.committee().node_ids().filter_map(get_delivery).collect(),
-            reported_count: 0,
-            chains: vec![ChainQueue::default(); chain_count],
-            confirmed: Frontier::new(chain_count),
-            shown: Frontier::new(chain_count),
-            item_count: 0,
-        }
+            ..Self::default()
+        };
+        queue.add_chains(state.committee().size());
+        queue
     }
 
     pub(crate) fn add_chains(&mut self, chain_count: usize) {
@@ -220,9 +218,9 @@ impl ConfirmationQueue {
     pub(super) fn push_delivery(&mut self, delivery: &Delivery, state: &DurableState) {
         let dense_item_count = DENSE_DELIVERIES_PER_CHAIN * self.chains.len().pow(2);
         if self.item_count >= BASE_MAX_ITEM_COUNT + dense_item_count
-            && let Some(oldest) = self.get_oldest()
+            && let Some(oldest_index) = self.get_oldest_index()
         {
-            *self = Self::new(oldest.index, state);
+            *self = Self::new(oldest_index, state);
         }
         let &Delivery { chain: sender, height, first_sequence, .. } = delivery;
         let batch = state.get_chain(sender).get_pending(height);
@@ -244,8 +242,10 @@ impl ConfirmationQueue {
             run_count,
         });
         for frontier in [&mut self.confirmed, &mut self.shown] {
-            let first_height = &mut frontier.first_heights[sender.index()];
-            *first_height = height.min(*first_height);
+            let count = frontier.passed_counts[sender.index()];
+            if count + 1 == chain.deliveries.len() {
+                frontier.set_passed_count(sender.index(), chain, count);
+            }
         }
     }
 
@@ -285,18 +285,20 @@ impl ConfirmationQueue {
     }
 
     /// The first delivery in log order that lacks reports. It waits for nothing else.
-    pub(super) fn get_oldest(&self) -> Option<&UnconfirmedDelivery> {
-        let deliveries = self.chains.iter().filter_map(|chain| chain.deliveries.front());
-        self.group.get(self.reported_count).or_else(|| deliveries.min_by_key(|it| it.index))
+    pub(super) fn get_oldest_index(&self) -> Option<LogIndex> {
+        let grouped_index = self.group.get(self.reported_count).map(|it| it.index);
+        grouped_index.or_else(|| self.confirmed.first_indexes.iter().copied().flatten().min())
     }
 
     /// Removes every delivery that passes `has_reports`, as do its prerequisites. Returns those with messages.
     pub(super) fn take_reported(
         &mut self,
-        mut has_reports: impl FnMut(&UnconfirmedDelivery) -> bool,
+        mut has_reports: impl FnMut(NodeId, Slot) -> bool,
     ) -> Vec<ReportedDelivery> {
         let unreported = &self.group[self.reported_count..];
-        self.reported_count += unreported.iter().take_while(|it| has_reports(it)).count();
+        let is_reported =
+            |it: &&UnconfirmedDelivery| has_reports(it.last_id.sender, (it.incarnation, it.height));
+        self.reported_count += unreported.iter().take_while(is_reported).count();
         if self.reported_count < self.group.len() {
             return Vec::new();
         }
@@ -318,7 +320,7 @@ impl ConfirmationQueue {
     /// B10: like [`Self::take_reported`], but prerequisites need only be shown, and nothing is removed.
     pub(super) fn mark_shown(
         &mut self,
-        has_reports: impl FnMut(&UnconfirmedDelivery) -> bool,
+        has_reports: impl FnMut(NodeId, Slot) -> bool,
     ) -> Vec<ReportedDelivery> {
         let mut shown = Vec::new();
         if self.group.is_empty() {

@@ -19,10 +19,13 @@ use crate::types::chain_vector::Position;
 use crate::types::header::{Header, Slot};
 use crate::types::ids::{Height, Incarnation, LogIndex, NodeId};
 use crate::types::progress::Progress;
+use crate::wire::link::AckVersion;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Tally {
     queues: AckQueues,
+    /// Indexed by signer.
+    newest_versions: Vec<Option<AckVersion>>,
     votes: VoteIndex,
     reports: ReportCounters,
     /// B10 asks about higher heights than B9, so it has its own windows.
@@ -48,6 +51,7 @@ impl Tally {
         let node_count = committee.size();
         Self {
             queues: AckQueues::new(committee),
+            newest_versions: vec![None; node_count],
             votes: VoteIndex::new(committee),
             reports: ReportCounters::default(),
             early_reports: ReportCounters::default(),
@@ -73,10 +77,7 @@ impl Tally {
                 self.insert_ack(ack, index);
             }
             for node in (0..old.node_count as u16).map(NodeId) {
-                self.insert_delivered(
-                    node,
-                    &old.delivered_heights.iter_column(node).map(|it| *it).collect(),
-                );
+                self.insert_delivered(node, &old.delivered_heights.get_row(node).to_vec().into());
             }
         }
         (self.voters, self.max_faulty) = (committee.voter_ids().collect(), committee.max_faulty());
@@ -105,15 +106,25 @@ impl Tally {
         state: &DurableState,
     ) -> BTreeSet<NodeId> {
         self.update_incarnations(recent_announcers, state);
-        self.votes.take_candidates()
+        self.votes.take_candidates(&mut self.queues)
     }
 
     #[inline]
     pub(crate) fn get_claims(&self, chain: NodeId) -> Claims<'_> {
         Claims {
-            acked: self.acked_heights.get_row(chain),
-            delivered: self.delivered_heights.get_row(chain),
+            acked: self.acked_heights.get_column(chain),
+            delivered: self.delivered_heights.get_column(chain),
         }
+    }
+
+    /// The tips' heights in the newest ack of `node`, indexed by chain.
+    pub(crate) fn get_acked_heights(&self, node: NodeId) -> &[Height] {
+        self.acked_heights.get_row(node)
+    }
+
+    /// Indexed by chain.
+    pub(crate) fn get_delivered_claims(&self, node: NodeId) -> &[Height] {
+        self.delivered_heights.get_row(node)
     }
 
     /// B2: whether the newest acks of `f+1` nodes name the stored batch of `header` or a descendant.
@@ -138,6 +149,12 @@ impl Tally {
         self.queues.get_newest(signer)
     }
 
+    /// That of [`Self::get_newest_ack`], without its cache misses.
+    #[inline]
+    pub(crate) fn get_newest_version(&self, signer: NodeId) -> Option<AckVersion> {
+        self.newest_versions[signer.index()]
+    }
+
     /// Returns whether `ack` is its signer's newest, and ignores it otherwise. `index` is given if
     /// it is in the log.
     pub(crate) fn insert_ack(&mut self, ack: Arc<VerifiedAck>, index: Option<LogIndex>) -> bool {
@@ -146,20 +163,23 @@ impl Tally {
         if previous.is_some_and(|it| version <= it.statement.version()) {
             return false;
         }
+        self.newest_versions[signer.index()] = Some(version);
         self.reports.handle_ack(signer);
         self.early_reports.handle_ack(signer);
         let has_lost_disk = previous.is_some_and(|it| it.statement.version().0 < version.0);
         // B12: its unsynced batches may have depended on deliveries that it has lost.
         let get_incarnation = |ack: &VerifiedAck| ack.get_entry(signer).writer_incarnation();
         if has_lost_disk || previous.is_some_and(|it| get_incarnation(it) < get_incarnation(&ack)) {
-            self.delivered_heights.iter_column(signer).for_each(|claim| *claim = Height(0));
+            self.delivered_heights.get_row_mut(signer).fill(Height(0));
         }
         self.insert_delivered(signer, &ack.progress.delivered);
-        for (claim, tip) in self.acked_heights.iter_column(signer).zip(ack.tips.iter_tips()) {
+        for (claim, tip) in
+            self.acked_heights.get_row_mut(signer).iter_mut().zip(ack.tips.iter_tips())
+        {
             *claim = tip.height;
         }
         let id = self.queues.push_ack(Arc::clone(&ack), index, self.votes.stored_heights());
-        self.votes.insert_votes(&ack, id, &mut self.queues);
+        self.votes.push_ack(ack, id, &mut self.queues);
         true
     }
 
@@ -176,7 +196,9 @@ impl Tally {
 
     /// Notes heights that `node` reports as delivered or depends on (R2).
     pub(crate) fn insert_delivered(&mut self, node: NodeId, heights: &Position) {
-        for (claim, height) in self.delivered_heights.iter_column(node).zip(heights.values()) {
+        for (claim, height) in
+            self.delivered_heights.get_row_mut(node).iter_mut().zip(heights.values())
+        {
             *claim = height.max(*claim);
         }
     }
@@ -215,69 +237,73 @@ impl Tally {
             .append_record(state, Record::Quorum(Quorum { chain: sender, height, batches, acks }));
     }
 
-    /// B9: whether q nodes have delivered `chain` up to `height`, which this node has. A report counts
-    /// only in an ack that satisfies B8, because its signer may have lost its disk since.
+    /// B9: returns the test whether q nodes have delivered a chain up to a height, which this node has. A
+    /// report counts only in an ack that satisfies B8, because its signer may have lost its disk since.
     /// B11: this node is one of them only if `may_count_self`.
-    pub(crate) fn has_reports(
+    pub(crate) fn create_report_check(
         &mut self,
-        (chain, height): (NodeId, Height),
         may_count_self: bool,
         own_report: OwnReport,
         recent_announcers: &[NodeId],
         state: &DurableState,
-    ) -> bool {
+    ) -> impl FnMut(NodeId, Height) -> bool {
         self.update_incarnations(recent_announcers, state);
         if std::mem::replace(&mut self.own_report, own_report) != own_report {
             self.reports = ReportCounters::default();
         }
-        let mut has_quorum = |excluded: &[NodeId], has_own_report: bool| {
-            let counter =
-                self.reports.get_counter(!excluded.is_empty(), has_own_report, self.node_count);
-            counter.update_reports(|signer| {
-                let ack = self.queues.find_report(signer, excluded, state)?;
-                let is_compatible = !has_own_report || own_report.is_compatible(ack, state.node());
-                (signer != state.node() && is_compatible).then(|| Arc::clone(&ack.progress))
-            });
-            let own_count =
-                usize::from(may_count_self && has_own_report && !excluded.contains(&state.node()));
-            counter.count_reports(chain, height) + own_count >= state.committee().quorum()
-        };
-        list_exclusions(recent_announcers).any(|excluded| {
-            has_quorum(excluded, true)
-                || (own_report != OwnReport::Valid && has_quorum(excluded, false))
-        })
+        move |chain, height| {
+            let mut has_quorum = |excluded: &[NodeId], has_own_report: bool| {
+                let counter =
+                    self.reports.get_counter(!excluded.is_empty(), has_own_report, self.node_count);
+                counter.update_reports(|signer| {
+                    let ack = self.queues.find_report(signer, excluded, state)?;
+                    let is_compatible =
+                        !has_own_report || own_report.is_compatible(ack, state.node());
+                    (signer != state.node() && is_compatible).then(|| Arc::clone(&ack.progress))
+                });
+                let own_count = usize::from(
+                    may_count_self && has_own_report && !excluded.contains(&state.node()),
+                );
+                counter.count_reports(chain, height) + own_count >= state.committee().quorum()
+            };
+            list_exclusions(recent_announcers).any(|excluded| {
+                has_quorum(excluded, true)
+                    || (own_report != OwnReport::Valid && has_quorum(excluded, false))
+            })
+        }
     }
 
-    /// B10: whether f+2 nodes have eligible reports of the batch at `slot`. This node must have
-    /// delivered it, and be able to sign.
-    pub(crate) fn has_eligible_reports(
+    /// B10: returns the test whether f+2 nodes have eligible reports of a chain's batch at a slot. This
+    /// node must have delivered it, and be able to sign.
+    pub(crate) fn create_eligible_report_check(
         &mut self,
-        chain: NodeId,
-        (incarnation, height): Slot,
         recent_announcers: &[NodeId],
         state: &DurableState,
-    ) -> bool {
-        let is_own_eligible = || state.get_tip_entry(chain).is_eligible(incarnation);
+    ) -> impl FnMut(NodeId, Slot) -> bool {
         self.update_incarnations(recent_announcers, state);
-        if self.tip_incarnations.get(chain.index()) != Some(&incarnation) {
-            if !is_own_eligible() {
-                return false;
+        move |chain, (incarnation, height)| {
+            let is_own_eligible = || state.get_tip_entry(chain).is_eligible(incarnation);
+            if self.tip_incarnations.get(chain.index()) != Some(&incarnation) {
+                if !is_own_eligible() {
+                    return false;
+                }
+                self.tip_incarnations =
+                    state.list_tip_entries().map(|it| it.tip.incarnation).collect();
+                self.early_reports = ReportCounters::default();
             }
-            self.tip_incarnations = state.list_tip_entries().map(|it| it.tip.incarnation).collect();
-            self.early_reports = ReportCounters::default();
+            list_exclusions(recent_announcers).any(|excluded| {
+                let min_peer_count = state.entered_committee().max_faulty()
+                    + 1
+                    + usize::from(excluded.contains(&state.node()));
+                let counter =
+                    self.early_reports.get_counter(!excluded.is_empty(), true, self.node_count);
+                counter.update_reports(|signer| {
+                    let ack = self.queues.find_current(signer, excluded, state)?;
+                    (signer != state.node()).then(|| select_eligible(ack, &self.tip_incarnations))
+                });
+                counter.count_reports(chain, height) >= min_peer_count && is_own_eligible()
+            })
         }
-        list_exclusions(recent_announcers).any(|excluded| {
-            let min_peer_count = state.entered_committee().max_faulty()
-                + 1
-                + usize::from(excluded.contains(&state.node()));
-            let counter =
-                self.early_reports.get_counter(!excluded.is_empty(), true, self.node_count);
-            counter.update_reports(|signer| {
-                let ack = self.queues.find_current(signer, excluded, state)?;
-                (signer != state.node()).then(|| select_eligible(ack, &self.tip_incarnations))
-            });
-            counter.count_reports(chain, height) >= min_peer_count && is_own_eligible()
-        })
     }
 }
 

@@ -1,23 +1,28 @@
 //! An index from each uncertified tip to the queued acks that vote for it.
 //!
 //! An ack is in the CPU's cache when it arrives, and no longer when a quorum needs it. So its votes are
-//! indexed on arrival, whether or not their batches are stored, and a quorum search reads no ack,
+//! indexed in that step, whether or not their batches are stored, and a quorum search reads no ack,
 //! however far the acks are ahead of the batches (`journal/ack-cost.md`).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::sync::Arc;
 
 use super::ack_queues::{AckId, AckQueues, list_exclusions};
 use crate::crypto::Digest;
 use crate::membership::committee::Committee;
 use crate::state::{Chain, DurableState};
-use crate::types::ack::Ack;
+use crate::types::ack::VerifiedAck;
 use crate::types::header::Tip;
 use crate::types::ids::{Height, Incarnation, NodeId};
 use crate::wire::tip_dictionary::count_stream_slots;
 
 /// Per signer and chain, the votes that a node without lag holds at most.
 const MIN_PRUNING_THRESHOLD: usize = 4;
+
+/// Acks are indexed together, so that they share the cache misses of each chain. More would exceed
+/// the streams that a CPU prefetches.
+const MAX_UNINDEXED_COUNT: usize = 16;
 
 /// A [`Tip`] that is ordered by its height first.
 type TipKey = (Height, Incarnation, Digest);
@@ -150,6 +155,7 @@ pub(super) struct VoteIndex {
     /// The chains on which a recent ack may have completed a quorum.
     candidates: BTreeSet<NodeId>,
     quorum: usize,
+    unindexed_acks: Vec<(Arc<VerifiedAck>, AckId)>,
 }
 
 impl VoteIndex {
@@ -162,6 +168,7 @@ impl VoteIndex {
             stored_heights: vec![Height(0); node_count],
             candidates: BTreeSet::new(),
             quorum: committee.quorum(),
+            unindexed_acks: Vec::new(),
         }
     }
 
@@ -170,7 +177,8 @@ impl VoteIndex {
         &self.stored_heights
     }
 
-    pub(super) fn take_candidates(&mut self) -> BTreeSet<NodeId> {
+    pub(super) fn take_candidates(&mut self, queues: &mut AckQueues) -> BTreeSet<NodeId> {
+        self.index_votes(queues);
         std::mem::take(&mut self.candidates)
     }
 
@@ -181,28 +189,46 @@ impl VoteIndex {
         self.candidates.extend((0..self.chains.len() as u16).map(NodeId));
     }
 
-    /// `ack` is in `queues` as `id`.
-    pub(super) fn insert_votes(&mut self, ack: &Ack, id: AckId, queues: &mut AckQueues) {
-        let (node_count, mut reports) = (self.chains.len(), ack.tips.iter_reports().peekable());
-        for ((votes, tip), index) in self.chains.iter_mut().zip(ack.tips.iter_tips()).zip(0..) {
-            let chain = NodeId(index);
-            let is_report = reports.next_if(|report| report.0 == chain).is_some();
-            if is_report || ack.statement.is_final || tip.height <= votes.certified_height {
-                continue;
+    /// `ack` is in `queues` as `id`. Its votes count from the next [`Self::take_candidates`] on.
+    pub(super) fn push_ack(&mut self, ack: Arc<VerifiedAck>, id: AckId, queues: &mut AckQueues) {
+        self.unindexed_acks.extend((!ack.statement.is_final).then_some((ack, id)));
+        if self.unindexed_acks.len() == MAX_UNINDEXED_COUNT {
+            self.index_votes(queues);
+        }
+    }
+
+    fn index_votes(&mut self, queues: &mut AckQueues) {
+        if self.unindexed_acks.is_empty() {
+            return;
+        }
+        let acks = Vec::from_iter(self.unindexed_acks.iter().map(|(ack, id)| (&ack.tips, *id)));
+        let node_count = self.chains.len();
+        for ((votes, &stored_height), index) in
+            self.chains.iter_mut().zip(&self.stored_heights).zip(0..)
+        {
+            let (chain, mut has_stored_vote) = (NodeId(index), false);
+            for &(tips, id) in &acks {
+                let entry = tips.get_entry(chain);
+                let is_report = !entry.is_vote();
+                if is_report || entry.tip.height <= votes.certified_height {
+                    continue;
+                }
+                votes.insert_vote(entry.tip, id);
+                // A batch that is stored later adds its chain to the work list.
+                if entry.tip.height <= stored_height {
+                    votes.missing_count = votes.missing_count.saturating_sub(1);
+                    votes.voter_count += usize::from(set_bit(&mut votes.voters, id.signer()));
+                    has_stored_vote = true;
+                }
             }
-            votes.insert_vote(tip, id);
             if votes.vote_count > votes.pruning_threshold {
                 votes.prune_votes(queues, node_count);
             }
-            // A batch that is stored later adds its chain to the work list.
-            if tip.height <= self.stored_heights[chain.index()] {
-                votes.missing_count = votes.missing_count.saturating_sub(1);
-                votes.voter_count += usize::from(set_bit(&mut votes.voters, id.signer()));
-                if votes.may_have_quorum(self.quorum) {
-                    self.candidates.insert(chain);
-                }
+            if has_stored_vote && votes.may_have_quorum(self.quorum) {
+                self.candidates.insert(chain);
             }
         }
+        self.unindexed_acks.clear();
     }
 
     /// Must run after each change of the chain of `sender`. Returns whether it may have a new quorum.

@@ -51,7 +51,7 @@ pub(super) struct AckPuller {
 }
 
 fn is_missing(signer: NodeId, version: AckVersion, view: View) -> bool {
-    view.tally.get_newest_ack(signer).is_none_or(|ack| ack.statement.version() < version)
+    view.tally.get_newest_version(signer) < Some(version)
 }
 
 impl AckPuller {

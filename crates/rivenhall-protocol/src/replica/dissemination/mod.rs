@@ -468,8 +468,7 @@ impl Disseminator {
     /// Sends the versions of all acks to the partners, and to the next peers of the rotating link.
     fn announce_acks(&mut self, view: View) {
         let (committee, own_node) = (view.state.committee(), view.state.node());
-        let get_version =
-            |signer| Some((signer, view.tally.get_newest_ack(signer)?.statement.version()));
+        let get_version = |signer| Some((signer, view.tally.get_newest_version(signer)?));
         let is_rotating = self.links.get_own_load() == NodeLoad::Normal
             || self.round_index.is_multiple_of(ROUNDS_PER_ROTATION);
         let count = committee.period_factor() as usize * usize::from(is_rotating);
@@ -513,7 +512,8 @@ impl Disseminator {
         if view.now < self.next_fork_check_at && self.remaining_round_count > 0 {
             return false;
         }
-        self.next_fork_check_at = view.now + 2 * view.timing.stall_timeout;
+        self.next_fork_check_at = view.now
+            + (2 * view.timing.stall_timeout).max(8 * view.state.committee().scan_interval());
         let chains = view.state.committee().node_ids();
         chains.filter(|&chain| self.batch_puller.probe_fork(chain, scheduler, view, outbox)).count()
             > 0

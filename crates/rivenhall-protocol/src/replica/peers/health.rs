@@ -21,8 +21,10 @@ impl Peers {
     pub(super) fn check_health(&mut self, now: Duration, tally: &Tally) {
         let max_age = 2 * (MAX_ROUND_TRIP + self.get_failure_timeout());
         self.own_acks.insert_ack(now, tally.get_newest_ack(self.topology.own_node), max_age);
-        for index in 0..self.entries.len() {
-            tally.get_newest_ack(NodeId(index as u16)).inspect(|ack| self.check_signer(now, ack));
+        for signer in (0..self.entries.len() as u16).map(NodeId) {
+            if tally.get_newest_version(signer).is_some() {
+                self.check_signer(now, signer, tally.get_acked_heights(signer));
+            }
         }
     }
 
@@ -33,14 +35,14 @@ impl Peers {
         acks.iter_mut().for_each(|(time, _)| *time = now);
     }
 
-    fn check_signer(&mut self, now: Duration, ack: &VerifiedAck) {
+    fn check_signer(&mut self, now: Duration, signer: NodeId, acked: &[Height]) {
         // An idle peer needs a round trip to respond, and a connection in slow start pauses for one.
-        let timeout = self.get_bounded_round_trip(ack.signer()) + self.get_failure_timeout();
-        let (own_acks, peer) = (&self.own_acks, &mut self.entries[ack.signer().index()]);
+        let timeout = self.get_bounded_round_trip(signer) + self.get_failure_timeout();
+        let (own_acks, peer) = (&self.own_acks, &mut self.entries[signer.index()]);
         let (health, deadline) = (&mut peer.health, now.saturating_sub(timeout));
         health.is_silent = health.last_received_at < deadline
-            && own_acks.has_unacked_batch(ack, deadline + self.stall_timeout);
-        health.is_lagging = health.is_silent || own_acks.is_lagging(ack, deadline);
+            && own_acks.has_unacked_batch(acked, deadline + self.stall_timeout);
+        health.is_lagging = health.is_silent || own_acks.is_lagging(acked, deadline);
     }
 }
 
@@ -64,25 +66,25 @@ impl OwnAcks {
         }
     }
 
-    /// Whether a peer's `ack` lacks a batch that this node had acked at `time`.
-    fn has_unacked_batch(&self, ack: &VerifiedAck, time: Duration) -> bool {
+    /// Whether a peer with the heights `acked` lacks a batch that this node had acked at `time`.
+    fn has_unacked_batch(&self, acked: &[Height], time: Duration) -> bool {
         self.find_ack(time).is_some_and(|own_ack| {
-            ack.tips
-                .iter_tips()
+            acked
+                .iter()
                 .zip(own_ack.tips.iter_tips())
-                .any(|(tip, own_tip)| tip.height < own_tip.height)
+                .any(|(&height, own_tip)| height < own_tip.height)
         })
     }
 
-    /// Whether a peer's `ack` is behind this node's deliveries at `time` on every active chain, or on
+    /// Whether that peer is behind this node's deliveries at `time` on every active chain, or on
     /// more chains than liars can withhold. Those are a quorum's pace, so under common overload few
     /// peers lag.
-    fn is_lagging(&self, ack: &VerifiedAck, time: Duration) -> bool {
+    fn is_lagging(&self, acked: &[Height], time: Duration) -> bool {
         let Some(own_ack) = self.find_ack(time) else { return false };
         let (delivered, oldest) = (&own_ack.progress.delivered, &self.acks[0].1);
         let is_active =
             |&(chain, height): &(NodeId, Height)| oldest.progress.delivered[chain] < height;
-        let is_behind = |(chain, height): (NodeId, Height)| ack.get_tip(chain).height < height;
+        let is_behind = |(chain, height): (NodeId, Height)| acked[chain.index()] < height;
         let mut active_chains = delivered.entries().filter(is_active).peekable();
         (active_chains.peek().is_some() && active_chains.all(is_behind))
             || delivered.entries().filter(|&it| is_behind(it)).count() > self.max_faulty
