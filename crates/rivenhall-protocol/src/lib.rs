@@ -100,6 +100,7 @@ pub use wire::snapshot_message::{
     Attestation, ChunkId, SnapshotMessage, SnapshotOffer, SnapshotPart,
 };
 pub use wire::{
-    Fetch, FetchKind, MAX_REQUESTS_PER_PEER, PeerMessage, UnverifiedMessage, WIRE_VERSION,
-    encode_ack, encode_batch, encode_certificate, encode_range, encode_shard,
+    BATCH_TAG, Fetch, FetchKind, HashedBatch, MAX_REQUESTS_PER_PEER, PeerMessage,
+    UnverifiedMessage, WIRE_VERSION, encode_ack, encode_batch, encode_certificate, encode_range,
+    encode_shard,
 };

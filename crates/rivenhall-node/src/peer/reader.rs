@@ -81,7 +81,7 @@ async fn read_frame(
     let body = read_body(stream, size_bytes as usize, record_input).await?;
     let message = match header {
         FrameHeader::CompactAck { .. } => UnverifiedMessage::Ack(decoder.decode_ack(&body)?),
-        _ => UnverifiedMessage::Frame(body),
+        _ => UnverifiedMessage::hash_frame(body, committee),
     };
     Ok(Frame::Message(message, byte_permit))
 }
@@ -151,7 +151,7 @@ pub(super) async fn pass_messages(
 fn remove_superseded_acks<T>(frames: &mut Vec<(UnverifiedMessage, T)>) {
     let get_version = |(message, _): &(UnverifiedMessage, T)| match message {
         UnverifiedMessage::Ack(ack) => Some((ack.signer(), ack.statement.version())),
-        UnverifiedMessage::Frame(_) => None,
+        _ => None,
     };
     let last_versions = BTreeMap::from_iter(frames.iter().filter_map(get_version));
     frames.retain(|frame| {

@@ -70,6 +70,26 @@ pub enum UnverifiedMessage {
     Frame(Bytes),
     /// From an [`AckDecoder`](crate::AckDecoder).
     Ack(Ack),
+    /// From [`Self::hash_frame`].
+    Batch(HashedBatch),
+}
+
+/// A batch of which only the signature is still unchecked.
+pub struct HashedBatch(VerifiedBatch);
+
+impl UnverifiedMessage {
+    /// Checks the content of a batch at once, while `frame` is in the CPU's cache. Its signature can
+    /// still share a bundle, and [`PeerMessage::decode_bundle`] reports any fault.
+    pub fn hash_frame(frame: Bytes, committee: &Committee) -> Self {
+        if frame.first() == Some(&BATCH_TAG)
+            && let Ok((Frame::Batch(header), body)) = postcard::take_from_bytes(&frame)
+            && let batch = (Batch { header: header.into_owned(), body: frame.slice_ref(body) })
+            && let Ok(batch) = batch.verify_content(committee)
+        {
+            return Self::Batch(HashedBatch(batch));
+        }
+        Self::Frame(frame)
+    }
 }
 
 /// A request for a range of one chain. The response may hold any prefix of it.
@@ -88,6 +108,9 @@ pub enum FetchKind {
     /// R2
     Certificate,
 }
+
+/// The first byte of a frame that is a batch.
+pub const BATCH_TAG: u8 = 1;
 
 #[derive(Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "a frame lives only while it is encoded or decoded")]
@@ -196,6 +219,9 @@ impl PeerMessage {
                 Self::decode_frame(frame, committee, &mut signatures)
             }
             UnverifiedMessage::Ack(ack) => Self::check_ack(ack, committee, &mut signatures),
+            UnverifiedMessage::Batch(HashedBatch(batch)) => {
+                signatures.push(batch.signed_header()).map(|()| Self::Batch(Arc::new(batch)))
+            }
         };
         let tolerate_later_epoch = |result| match result {
             Err(PeerFault::UnknownEpoch(_) | PeerFault::UnknownNode(_)) => {
