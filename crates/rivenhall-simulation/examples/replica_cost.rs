@@ -72,7 +72,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments = Arguments::parse();
     let committee = create_committee(arguments.load.nodes);
     let keys = Vec::from_iter(committee.node_ids().map(create_key));
-    let traffic = arguments.load.generate_steps(&committee, &keys, &load_regions());
+    let (traffic, _) = arguments.load.generate_steps(&committee, &keys, &load_regions());
     let seconds = arguments.load.seconds as f64;
 
     let (mut log, mut rates) = (Log::new(), BTreeMap::<_, Vec<_>>::new());

@@ -98,6 +98,84 @@ pub enum Frame {
 /// The frames of each [`STEP`], by connection.
 pub type Steps = Vec<BTreeMap<NodeId, Vec<Frame>>>;
 
+/// Everything that the peers sign, by signer, each with the step in which it reaches the region of node 0.
+pub struct PeerHistory {
+    quorum: usize,
+    batches: Vec<Vec<(u64, Batch)>>,
+    acks: Vec<Vec<(u64, Ack)>>,
+}
+
+impl PeerHistory {
+    /// The messages per second of each chain, in a history of `seconds`.
+    pub fn compute_sender_rates(&self, seconds: u64) -> Vec<f64> {
+        let count_messages = |(_, batch): &(u64, Batch)| f64::from(batch.header.message_count);
+        let counts = self.batches.iter().map(|it| it.iter().map(count_messages).sum::<f64>());
+        counts.map(|count| count / seconds as f64).collect()
+    }
+
+    /// R1, R2, R5: the response to `request` of a peer in the region of node 0, during `step`.
+    pub fn answer_request(&self, request: &PeerMessage, step: u64) -> Vec<Encoded> {
+        match *request {
+            PeerMessage::Fetch(fetch) => {
+                let mut frames = match fetch.kind {
+                    FetchKind::Batches => self.encode_batches(fetch, step),
+                    FetchKind::Certificate => Vec::from_iter(
+                        ((fetch.first.0..=fetch.last.0).rev())
+                            .find_map(|it| self.build_certificate(fetch, Height(it), step))
+                            .map(|certificate| encode_certificate(&certificate)),
+                    ),
+                };
+                frames.push(PeerMessage::FetchDone(fetch).encode());
+                frames
+            }
+            PeerMessage::RangeRequest(RangeRequest { id, .. }) => {
+                let absent = || PeerMessage::RangeResponse(RangeResponse::Absent(id)).encode();
+                vec![self.build_range(id, step).map_or_else(absent, |it| encode_range(&it))]
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn list_batches(&self, chain: NodeId, first: Height) -> impl Iterator<Item = &(u64, Batch)> {
+        self.batches[chain.index()].iter().skip(first.0 as usize - 1)
+    }
+
+    fn encode_batches(&self, fetch: Fetch, step: u64) -> Vec<Encoded> {
+        let mut size_bytes = 0;
+        let is_included = |(arrival_step, batch): &&(u64, Batch)| {
+            let is_full = size_bytes >= FetchResponse::MAX_BYTES;
+            size_bytes += batch.body.len();
+            *arrival_step <= step && batch.header.height <= fetch.last && !is_full
+        };
+        let batches = self.list_batches(fetch.chain, fetch.first).take_while(is_included);
+        batches.map(|(_, batch)| encode_batch(&batch.header, &batch.body)).collect()
+    }
+
+    /// Of the first acks for `height`, with the headers from `fetch.first` on.
+    fn build_certificate(&self, fetch: Fetch, height: Height, step: u64) -> Option<Certificate> {
+        let get_height = |ack: &Ack| ack.get_tip(fetch.chain).height;
+        let acks = (self.acks.iter())
+            .filter_map(|acks| acks.get(acks.partition_point(|it| get_height(&it.1) < height)))
+            .filter_map(|(arrival_step, ack)| (*arrival_step <= step).then_some(ack));
+        let acks = Vec::from_iter(acks.take(self.quorum));
+        let last =
+            acks.iter().map(|ack| get_height(ack)).max().filter(|_| acks.len() == self.quorum)?;
+        let headers = self.list_batches(fetch.chain, fetch.first).map(|it| &it.1.header.content);
+        Some(Certificate {
+            headers: headers.take_while(|header| header.height <= last).cloned().collect(),
+            acks: acks.iter().map(|ack| ack.prove_tip(fetch.chain)).collect(),
+        })
+    }
+
+    fn build_range(&self, id: RangeId, step: u64) -> Option<Range> {
+        let batches = self.batches[id.chain.index()].iter().map(|it| &it.1);
+        let batches = Vec::from_iter(batches.filter(|it| it.header.range_id() == id).cloned());
+        let last = batches.last().filter(|batch| batch.header.range.is_last)?.header.height;
+        let fetch = Fetch::new(FetchKind::Certificate, id.chain, last, last);
+        Some(Range::assemble(&batches, self.build_certificate(fetch, last, step)?))
+    }
+}
+
 impl SyntheticLoad {
     /// Each peer signs a batch and an ack per interval, at a phase of its own. `keys` is by node.
     pub fn generate_steps(
@@ -105,7 +183,7 @@ impl SyntheticLoad {
         committee: &Committee,
         keys: &[SigningKey],
         regions: &Regions,
-    ) -> Steps {
+    ) -> (Steps, PeerHistory) {
         let (interval_us, duration_us) = (self.interval_ms * 1000, self.seconds * 1_000_000);
         let node_count = committee.size();
         let get_phase_us =
@@ -122,15 +200,22 @@ impl SyntheticLoad {
 
         let (mut steps, mut in_flight) = (Steps::new(), BTreeMap::new());
         let mut encoders = vec![AckEncoder::new(committee); node_count];
+        let (batches, acks) = (vec![Vec::new(); node_count], vec![Vec::new(); node_count]);
+        let mut history = PeerHistory { quorum: committee.quorum(), batches, acks };
         let mut receive_message =
             |((step, ..), (source, message)): ((u64, usize, u64), (NodeId, _))| {
                 let frame = match message {
-                    SignedMessage::Batch(it) => Frame::Batch(
-                        it.header.sender,
-                        encode_batch(&it.header, &it.body).to_frame(),
-                    ),
-                    SignedMessage::Ack(it) => {
-                        Frame::CompactAck(encoders[source.index()].encode_ack(&it).to_frame())
+                    SignedMessage::Batch(Batch { header, body }) => {
+                        let (sender, frame) =
+                            (header.sender, encode_batch(&header, &body).to_frame());
+                        let body = frame.slice(frame.len() - body.len()..);
+                        history.batches[sender.index()].push((step, Batch { header, body }));
+                        Frame::Batch(sender, frame)
+                    }
+                    SignedMessage::Ack(ack) => {
+                        let frame = encoders[source.index()].encode_ack(&ack).to_frame();
+                        history.acks[ack.signer().index()].push((step, ack));
+                        Frame::CompactAck(frame)
                     }
                 };
                 steps.resize_with(step as usize + 1, BTreeMap::new);
@@ -197,7 +282,8 @@ impl SyntheticLoad {
             }
         }
         in_flight.into_iter().for_each(receive_message);
-        steps
+        history.batches.iter_mut().for_each(|it| it.sort_by_key(|(_, batch)| batch.header.height));
+        (steps, history)
     }
 }
 

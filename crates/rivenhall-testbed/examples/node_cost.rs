@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::Parser;
 use parking_lot::Mutex;
-use procfs::process::Process;
+use procfs::process::{Process, Task};
 use rivenhall_api::tls::{create_config_builder, load_certificate_chain, load_private_key};
 use rivenhall_api::{CommitteeFile, Profile, load_toml};
 use rivenhall_client::{Client, SubscribeOptions};
@@ -20,9 +20,12 @@ use rivenhall_node::process::NodeProcess;
 use rivenhall_node::provision::{ClusterPlan, PORTS_PER_NODE, generate_cluster, reserve_ports};
 use rivenhall_node::{NodeConfig, load_signing_key};
 use rivenhall_protocol::{
-    Ack, AckDecoder, AckEncoder, Committee, NodeId, NodeLoad, PeerMessage, RecoveryMessage,
+    Ack, AckDecoder, AckEncoder, BATCH_TAG, Committee, MessageId, NodeId, NodeLoad, PeerMessage,
+    RecoveryMessage,
 };
-use rivenhall_simulation::synthetic::{Frame, OWN_NODE, Regions, STEP, SyntheticLoad, create_echo};
+use rivenhall_simulation::synthetic::{
+    Frame, OWN_NODE, PeerHistory, Regions, STEP, SyntheticLoad, create_echo,
+};
 use rivenhall_testbed::starve_cores;
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
@@ -46,6 +49,7 @@ const COMPACT_ACK: u8 = 4;
 const TIMESTAMP: u8 = 5;
 /// The wire version and the committee digest, which the node ID follows.
 const HELLO_PREFIX_BYTES: usize = 36;
+const SUBSCRIBER_NAME: &str = "subscriber";
 const IDLE_DURATION: Duration = Duration::from_secs(3);
 /// Prime, so that the sample visits every position in a batch.
 const SAMPLE_STRIDE: u64 = 101;
@@ -69,6 +73,15 @@ struct Arguments {
     /// The first of three ports per node [default: reserved among those for tests]
     #[arg(long)]
     base_port: Option<u16>,
+    /// With --core-percent, the number of cores that each leave that percentage
+    #[arg(long, default_value_t = 1)]
+    core_count: usize,
+    /// Push none of this many seconds of traffic before the load phase, so that the node starts it behind
+    #[arg(long, default_value_t = 0)]
+    backlog_seconds: u32,
+    /// The length of the first phase, in percent of the pushed traffic. The last phase has 10
+    #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u8).range(..90))]
+    warm_up_percent: u8,
 }
 
 /// As the node sees them.
@@ -79,13 +92,16 @@ struct Counters {
     sent_frames: AtomicU64,
     sent_bytes: AtomicU64,
     delivered_messages: AtomicU64,
-    /// When the subscriber has read a sampled message, and its number in its sender's chain.
-    arrivals: Mutex<Vec<(Instant, u64)>>,
+    /// The step of the generated traffic that has been sent or skipped last.
+    step: AtomicU64,
+    /// The step in which the subscriber has read a sampled message, and its ID.
+    arrivals: Mutex<Vec<(u64, MessageId)>>,
 }
 
 #[derive(Clone)]
 struct MockPeer {
     committee: Arc<Committee>,
+    history: Arc<PeerHistory>,
     counters: Arc<Counters>,
     /// Bounded by the generated load. Backpressure would lower the rate that is offered to the node.
     writes: mpsc::UnboundedSender<Vec<u8>>,
@@ -126,10 +142,11 @@ impl MockPeer {
         let mut hello = [0; HELLO_PREFIX_BYTES + size_of::<NodeId>()];
         stream.read_exact(&mut hello).await?;
         hello[HELLO_PREFIX_BYTES..].copy_from_slice(&config.node_id.0.to_be_bytes());
-        // The hello ends with a software version, which may be empty.
-        let mut version = vec![0; stream.read_u8().await?.into()];
-        stream.read_exact(&mut version).await?;
-        stream.write_all(&[&hello[..], &[0]].concat()).await?;
+        // The hello ends with the software version, after its length, and two protocol versions.
+        let size_bytes = stream.read_u8().await?;
+        let mut versions = vec![0; usize::from(size_bytes) + 2 * size_of::<u32>()];
+        stream.read_exact(&mut versions).await?;
+        stream.write_all(&[&hello[..], &[size_bytes], &versions].concat()).await?;
         let (reader, mut writer) = tokio::io::split(stream);
         let write_frames = async {
             let interval = Duration::from_secs(2) * self.committee.period_factor().div_ceil(2);
@@ -146,7 +163,6 @@ impl MockPeer {
     }
 
     async fn read_frames(&self, mut reader: impl AsyncRead + Unpin) -> Result<()> {
-        let link_update_tag = PeerMessage::Link(Box::default()).encode().metadata[0];
         loop {
             let (kind, value) = (reader.read_u8().await?, reader.read_u32().await?);
             match kind {
@@ -156,9 +172,8 @@ impl MockPeer {
                     reader.read_exact(&mut body).await?;
                     self.counters.sent_frames.fetch_add(1, Relaxed);
                     self.counters.sent_bytes.fetch_add(value.into(), Relaxed);
-                    // Only these need a response, and decoding would verify every batch.
-                    let is_starting = self.counters.delivered_messages.load(Relaxed) == 0;
-                    if kind == MESSAGE && (is_starting || body[0] == link_update_tag) {
+                    // Decoding would verify every relayed batch.
+                    if kind == MESSAGE && body[0] != BATCH_TAG {
                         self.handle_message(PeerMessage::decode(body.into(), &self.committee)?);
                     }
                 }
@@ -173,6 +188,9 @@ impl MockPeer {
             *self.node_state.lock() = (update.load, write_interval);
         }
         create_echo(&message).into_iter().for_each(|echo| self.send_message(echo));
+        for frame in self.history.answer_request(&message, self.counters.step.load(Relaxed)) {
+            self.send_frames([(MESSAGE, frame.to_frame())]);
+        }
         if let PeerMessage::Recovery(RecoveryMessage::Request { nonce }) = message {
             let response = RecoveryMessage::Response { nonce, statements: Arc::default() };
             self.send_message(PeerMessage::Recovery(response));
@@ -181,7 +199,7 @@ impl MockPeer {
 }
 
 /// R6: what the peers do for a congested node. They skip it as an exit and entry, and write less often,
-/// with only the newest ack of each signer. They answer no request, so they push even when it is behind.
+/// with only the newest ack of each signer. R5: to a node that is behind, each pushes only its own acks.
 struct Links {
     regions: Regions,
     peers: Vec<MockPeer>,
@@ -193,16 +211,21 @@ struct Links {
 }
 
 impl Links {
-    fn send_step(&mut self, now: Instant, bundles: BTreeMap<NodeId, Vec<Frame>>) {
-        let (load, write_interval) = *self.peers[0].node_state.lock();
+    fn queue_step(&mut self, bundles: BTreeMap<NodeId, Vec<Frame>>, is_skipped: bool) {
+        let load = if is_skipped { NodeLoad::Behind } else { self.peers[0].node_state.lock().0 };
         for (source, frames) in bundles {
             let select_peer = |signer, is_batch| {
                 let is_relayed = !self.regions.is_local(source) || (is_batch && signer == source);
                 let substitute = self.regions.find_substitute(signer, self.written_at.len());
-                if is_relayed && load != NodeLoad::Normal { substitute } else { source }
+                match load {
+                    NodeLoad::Behind => signer,
+                    NodeLoad::Congested if is_relayed => substitute,
+                    _ => source,
+                }
             };
             for frame in frames {
                 match frame {
+                    Frame::Batch(..) if load == NodeLoad::Behind => {}
                     Frame::Batch(signer, body) => {
                         self.writes.entry(select_peer(signer, true)).or_default().0.push(body);
                     }
@@ -215,6 +238,10 @@ impl Links {
                 }
             }
         }
+    }
+
+    fn send_writes(&mut self, now: Instant) {
+        let write_interval = self.peers[0].node_state.lock().1;
         let is_due =
             |peer: &NodeId, _: &mut _| self.written_at[peer.index()] + write_interval <= now;
         for (peer, (batches, acks)) in Vec::from_iter(self.writes.extract_if(.., is_due)) {
@@ -235,9 +262,8 @@ struct Meter {
     process: Process,
     client: Client,
     counters: Arc<Counters>,
-    started_at: Instant,
-    /// Each sender's messages per second. `None` if they differ.
-    sender_rate: Option<f64>,
+    /// Each sender's messages per second.
+    sender_rates: Vec<f64>,
 }
 
 impl Meter {
@@ -255,22 +281,43 @@ impl Meter {
         ])
     }
 
+    /// The CPU nanoseconds of the node's threads and of the subscriber, by name.
+    fn read_thread_times(&self) -> Result<BTreeMap<String, u64>> {
+        let mut times = BTreeMap::new();
+        let is_subscriber = |task: &Task| task.stat().is_ok_and(|it| it.comm == SUBSCRIBER_NAME);
+        let subscriber = Process::myself()?.tasks()?.flatten().filter(is_subscriber);
+        for task in self.process.tasks()?.flatten().skip(1).chain(subscriber) {
+            if let (Ok(stat), Ok(schedule)) = (task.stat(), task.schedstat()) {
+                *times.entry(stat.comm).or_default() += schedule.sum_exec_runtime;
+            }
+        }
+        Ok(times)
+    }
+
     async fn print_rates(&self, phase: &str, work: impl Future<Output = ()>) -> Result<()> {
         let (start_totals, started_at) = (self.read_totals().await?, Instant::now());
+        let start_times = self.read_thread_times()?;
         work.await;
+        let end_times = self.read_thread_times()?;
         let (end_totals, seconds) = (self.read_totals().await?, started_at.elapsed().as_secs_f64());
         print!("{phase}: peak memory {} MiB", self.process.status()?.vmhwm.unwrap_or(0) >> 10);
         for ((name, end), (_, start)) in end_totals.into_iter().zip(start_totals) {
             print!(", {:.3} {name}", (end - start) / seconds);
         }
         let arrivals = std::mem::take(&mut *self.counters.arrivals.lock());
-        if let Some(rate) = self.sender_rate.filter(|_| !arrivals.is_empty()) {
-            let mut latencies_ms = Vec::from_iter(arrivals.iter().map(|&(time, sequence)| {
-                (1e3 * ((time - self.started_at).as_secs_f64() - sequence as f64 / rate)) as u64
+        if !arrivals.is_empty() {
+            let mut latencies_ms = Vec::from_iter(arrivals.iter().map(|&(step, id)| {
+                let sent_at_s = id.sequence.0 as f64 / self.sender_rates[id.sender.index()];
+                (1e3 * (STEP.as_secs_f64() * step as f64 - sent_at_s)) as u64
             }));
             latencies_ms.sort_unstable();
             let [p50, p99] = [50, 99].map(|it| latencies_ms[latencies_ms.len() * it / 100]);
-            print!(", p50 {p50} ms, p99 {p99} ms");
+            print!(", p50 {p50} ms, p99 {p99} ms\n  µs per message:");
+            let message_count = end_totals[6].1 - start_totals[6].1;
+            for (name, end_ns) in end_times {
+                let time_ns = end_ns.saturating_sub(start_times.get(&name).copied().unwrap_or(0));
+                print!(" {name} {:.2}", time_ns as f64 / 1e3 / message_count);
+            }
         }
         println!();
         Ok(())
@@ -291,20 +338,22 @@ async fn read_messages(
     let mut subscription = client.subscribe(options)?;
     loop {
         let messages = subscription.read_batch().await?;
-        let sequences = messages.iter().map(|message| message.id().sequence.0);
-        let sampled = sequences.filter(|sequence| sequence.is_multiple_of(SAMPLE_STRIDE));
-        counters.arrivals.lock().extend(sampled.map(|sequence| (Instant::now(), sequence)));
+        let (step, ids) = (counters.step.load(Relaxed), messages.iter().map(|it| it.id()));
+        let sampled = ids.filter(|id| id.sequence.0.is_multiple_of(SAMPLE_STRIDE));
+        counters.arrivals.lock().extend(sampled.map(|id| (step, id)));
         counters.delivered_messages.fetch_add(messages.len() as u64, Relaxed);
         consumer.commit(subscription.cursor())?;
     }
 }
 
-/// Moves `node` to one of this process's cores, and this process off it. Returns that core.
-fn isolate_node(node: &Process) -> Result<CpuSet> {
+/// Moves `node` to `core_count` of this process's cores, and this process off them. Returns those cores.
+fn isolate_node(node: &Process, core_count: usize) -> Result<CpuSet> {
     let (mut own_cores, mut node_cores) = (sched_getaffinity(None)?, CpuSet::new());
-    let core = (0..CpuSet::MAX_CPU).rfind(|&core| own_cores.is_set(core)).context("no core")?;
-    own_cores.unset(core);
-    node_cores.set(core);
+    for _ in 0..core_count {
+        let core = (0..CpuSet::MAX_CPU).rfind(|&core| own_cores.is_set(core)).context("no core")?;
+        own_cores.unset(core);
+        node_cores.set(core);
+    }
     for (process, cores) in [(&Process::myself()?, &own_cores), (node, &node_cores)] {
         for task in process.tasks()? {
             sched_setaffinity(Pid::from_raw(task?.tid), cores)?;
@@ -320,9 +369,12 @@ async fn starve_node(cores: CpuSet, core_percent: u32, duration: Duration) -> Re
 }
 
 /// Returns the task's result, which does not keep the process from ending.
-async fn run_on_thread(task: impl FnOnce() -> Result<()> + Send + 'static) -> Result<()> {
+async fn run_on_thread(
+    name: &str,
+    task: impl FnOnce() -> Result<()> + Send + 'static,
+) -> Result<()> {
     let (sender, result) = tokio::sync::oneshot::channel();
-    std::thread::spawn(move || sender.send(task()));
+    std::thread::Builder::new().name(name.into()).spawn(move || sender.send(task()))?;
     result.await?
 }
 
@@ -336,6 +388,9 @@ async fn main() -> Result<()> {
         unix_socket,
         core_percent,
         base_port,
+        core_count,
+        backlog_seconds,
+        warm_up_percent,
     } = Arguments::parse();
     let regions: Regions = toml::from_str(include_str!("../../../data/regions.toml"))?;
     let (directory, node_count) = (tempfile::tempdir()?, usize::from(load.nodes));
@@ -351,7 +406,9 @@ async fn main() -> Result<()> {
     let configs = committee.node_ids().map(|node| NodeConfig::load(layout.node_config_path(node)));
     let configs = configs.collect::<Result<Vec<_>, _>>()?;
     let keys = configs.iter().map(|config| load_signing_key(&config.signing_key));
-    let steps = load.generate_steps(&committee, &keys.collect::<Result<Vec<_>, _>>()?, &regions);
+    let keys = keys.collect::<Result<Vec<_>, _>>()?;
+    let (steps, history) = load.generate_steps(&committee, &keys, &regions);
+    let (sender_rates, history) = (history.compute_sender_rates(load.seconds), Arc::new(history));
 
     let (counters, mut tasks, mut peers) = (Arc::<Counters>::default(), JoinSet::new(), Vec::new());
     let node_state = Arc::<Mutex<_>>::default();
@@ -360,6 +417,7 @@ async fn main() -> Result<()> {
         let (writes, receiver) = mpsc::unbounded_channel();
         let peer = MockPeer {
             committee: committee.clone(),
+            history: history.clone(),
             counters: counters.clone(),
             writes,
             started_at: Instant::now(),
@@ -393,16 +451,20 @@ async fn main() -> Result<()> {
     }
     let process = Process::new(node.pid().context("the node has exited")?.cast_signed())?;
     let client = Client::connect(&profile_path).await?;
-    let node_cores = core_percent.map(|_| isolate_node(&process)).transpose()?;
+    let node_cores = core_percent.map(|_| isolate_node(&process, core_count)).transpose()?;
     let subscriber_counters = counters.clone();
-    tasks
-        .spawn(run_on_thread(move || read_messages(profile_path, node_cores, subscriber_counters)));
-    let sender_rate = (!load.skewed).then_some(load.rate as f64 / node_count as f64);
-    let meter = Meter { process, client, counters, started_at: Instant::now(), sender_rate };
+    tasks.spawn(run_on_thread(SUBSCRIBER_NAME, move || {
+        read_messages(profile_path, node_cores, subscriber_counters)
+    }));
+    let meter = Meter { process, client, counters, sender_rates };
     let cpu_seconds = meter.read_totals().await?[0].1;
     println!("connected after {:.1?} and {cpu_seconds} s of CPU", started_at.elapsed());
 
-    let (step_count, started_at) = (steps.len(), meter.started_at);
+    let backlog = Duration::from_secs(backlog_seconds.into());
+    let skipped_count = backlog.div_duration_f64(STEP) as usize;
+    let step_count = steps.len().checked_sub(skipped_count);
+    let step_count = step_count.context("--backlog-seconds exceeds --seconds")?;
+    let mut started_at = Instant::now();
     let mut steps = (0..).zip(steps);
     let mut links = Links {
         regions,
@@ -412,16 +474,25 @@ async fn main() -> Result<()> {
         written_at: vec![started_at; node_count],
         writes: BTreeMap::new(),
     };
-    for (phase, count) in
-        [("warm-up", step_count / 2), ("load", step_count * 2 / 5), ("end", step_count)]
-    {
+    let warm_up_count = step_count * usize::from(warm_up_percent) / 100;
+    let load_count = step_count * 9 / 10 - warm_up_count;
+    for (phase, count) in [("warm-up", warm_up_count), ("load", load_count), ("end", step_count)] {
+        if phase == "load" {
+            steps.by_ref().take(skipped_count).for_each(|(_, it)| links.queue_step(it, true));
+            let next_index = (warm_up_count + skipped_count) as u32;
+            started_at = Instant::now() - STEP * next_index;
+        }
         if let ("load", Some(cores), Some(percent)) = (phase, node_cores, core_percent) {
-            tasks.spawn(run_on_thread(move || starve_node(cores, percent, STEP * count as u32)));
+            tasks.spawn(run_on_thread("starvation", move || {
+                starve_node(cores, percent, STEP * count as u32)
+            }));
         }
         let send_steps = async {
             for (index, bundles) in steps.by_ref().take(count) {
                 sleep_until(started_at + STEP * index).await;
-                links.send_step(started_at + STEP * index, bundles);
+                meter.counters.step.store(index.into(), Relaxed);
+                links.queue_step(bundles, false);
+                links.send_writes(started_at + STEP * index);
             }
         };
         meter.print_rates(phase, send_steps).await?;
