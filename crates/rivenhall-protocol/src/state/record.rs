@@ -307,6 +307,12 @@ impl Record {
         }
     }
 
+    /// Whether `metadata` is that of a certificate, which refers to no record and is slow to decode.
+    pub fn is_certificate(metadata: &[u8]) -> bool {
+        let empty = Certificate { headers: Vec::new(), acks: Vec::new() };
+        metadata.first() == codec::encode(&Metadata::Certificate(Cow::Owned(empty))).first()
+    }
+
     /// The earlier records that a reader of this one needs.
     pub fn list_references(&self) -> impl Iterator<Item = LogIndex> {
         let parts: [&[LogIndex]; 2] = match self {

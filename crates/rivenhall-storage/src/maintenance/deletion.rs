@@ -5,13 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use rivenhall_protocol::{Delivery, DiskUsage, LogIndex, NodeId, Position, RangeId};
+use rivenhall_protocol::{Delivery, DiskUsage, LogIndex, NodeId, Position, RangeId, Record};
 
 use super::{Maintainer, Step};
 use crate::directory::FileName;
 use crate::error::{Result, ignore_lost};
 use crate::identity::Identity;
 use crate::manifest::{CarriedRecord, Manifest};
+use crate::scan::decode_record;
 use crate::segment::{self, Extent, Segment};
 use crate::summary::SegmentSummary;
 
@@ -173,8 +174,10 @@ impl Maintainer {
         let mut unread = &live - &batches;
         while let Some(index) = unread.pop_last() {
             let metadata = ignore_lost(reader.read_stored(index, Extent::Metadata))?;
-            if metadata.is_some_and(|(header, _)| !header.has_payload())
-                && let Some(record) = ignore_lost(reader.load_record(index))?
+            if let Some((header, encoded)) = metadata
+                && !(header.has_payload() || Record::is_certificate(&encoded.metadata))
+                && let Some(record) =
+                    ignore_lost(decode_record(index, encoded, reader.committee()))?
             {
                 unread.extend(record.list_references().filter(|&it| live.insert(it)));
             }
