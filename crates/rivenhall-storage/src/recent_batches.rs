@@ -25,6 +25,19 @@ struct State {
     size_bytes: usize,
 }
 
+impl State {
+    /// Moves the oldest batches to `evicted`, until the others have at most `max_bytes`.
+    fn evict_batches(&mut self, max_bytes: usize, evicted: &mut Vec<Arc<VerifiedBatch>>) {
+        while self.size_bytes > max_bytes
+            && let Some((oldest, oldest_bytes)) = self.batches.pop_front()
+        {
+            self.indexes.pop_front();
+            self.size_bytes -= oldest_bytes;
+            evicted.push(oldest);
+        }
+    }
+}
+
 impl RecentBatches {
     pub(crate) fn new(capacity_bytes: usize) -> Self {
         Self { capacity_bytes, state: Mutex::default() }
@@ -33,6 +46,12 @@ impl RecentBatches {
     pub(crate) fn get_batch(&self, index: LogIndex) -> Option<Arc<VerifiedBatch>> {
         let state = self.state.lock();
         Some(state.batches[state.indexes.binary_search(&index).ok()?].0.clone())
+    }
+
+    /// Leaves `size_bytes` of the capacity to newer batches that are not committed yet.
+    pub(crate) fn reserve_bytes(&self, size_bytes: usize) {
+        let (mut evicted, max_bytes) = (Vec::new(), self.capacity_bytes.saturating_sub(size_bytes));
+        self.state.lock().evict_batches(max_bytes, &mut evicted);
     }
 
     /// `batches` must continue the log. The newest stays even if it alone exceeds the capacity.
@@ -45,13 +64,7 @@ impl RecentBatches {
         let mut state = self.state.lock();
         for (index, batch) in batches {
             let size_bytes = estimate_batch_bytes(&batch);
-            while state.size_bytes + size_bytes > self.capacity_bytes
-                && let Some((oldest, oldest_bytes)) = state.batches.pop_front()
-            {
-                state.indexes.pop_front();
-                state.size_bytes -= oldest_bytes;
-                evicted.push(oldest);
-            }
+            state.evict_batches(self.capacity_bytes.saturating_sub(size_bytes), &mut evicted);
             state.indexes.push_back(index);
             state.batches.push_back((batch, size_bytes));
             state.size_bytes += size_bytes;

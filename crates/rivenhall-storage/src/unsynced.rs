@@ -10,6 +10,7 @@ use rivenhall_protocol::{Cursor, LogIndex, Record, VerifiedBatch};
 
 use crate::identity::Salt;
 use crate::index::{IndexedDelivery, SegmentIndex};
+use crate::store::estimate_batch_bytes;
 use crate::summary::LogProgress;
 
 #[derive(Default)]
@@ -20,6 +21,8 @@ pub(crate) struct UnsyncedLog {
     pub(crate) segment: Option<(SegmentIndex, LogProgress)>,
     /// In log order.
     batches: VecDeque<(LogIndex, Arc<VerifiedBatch>)>,
+    /// Of `batches`.
+    pub(crate) size_bytes: usize,
 }
 
 impl UnsyncedLog {
@@ -32,7 +35,10 @@ impl UnsyncedLog {
     ) {
         for (index, record) in records.into_iter().filter(|it| it.0 > committed.last_index) {
             match record {
-                Record::Batch(batch) => self.batches.push_back((index, batch)),
+                Record::Batch(batch) => {
+                    self.size_bytes += estimate_batch_bytes(&batch);
+                    self.batches.push_back((index, batch));
+                }
                 Record::Delivery(delivery) => {
                     let entry = IndexedDelivery { index, delivery: Arc::new(delivery) };
                     self.append_delivery(entry, committed, salt);
@@ -52,7 +58,9 @@ impl UnsyncedLog {
     }
 
     pub(crate) fn remove_committed(&mut self, committed: &LogProgress, salt: Salt) {
-        while self.batches.pop_front_if(|it| it.0 <= committed.last_index).is_some() {}
+        while let Some((_, batch)) = self.batches.pop_front_if(|it| it.0 <= committed.last_index) {
+            self.size_bytes -= estimate_batch_bytes(&batch);
+        }
         if let Some((index, _)) = self.segment.take() {
             for entry in index.list_deliveries(committed.next_index()) {
                 self.append_delivery(entry.clone(), committed, salt);

@@ -185,6 +185,10 @@ impl Outbox {
         if self.unsynced_deliveries.is_overtaken(self.durable_index) { OVERTAKEN_FACTOR } else { 1 }
     }
 
+    pub(super) fn unsynced_bytes(&self) -> usize {
+        self.unsynced_bytes
+    }
+
     pub(super) fn durable_index(&self) -> LogIndex {
         self.durable_index
     }

@@ -18,8 +18,13 @@ impl StoreReader {
 
     /// Takes every result of `Replica::poll_reported_records`, in order.
     pub fn show_unsynced(&self, records: Vec<(LogIndex, Record)>) {
-        let Catalog { unsynced, progress, .. } = &mut *self.store.catalog.write();
+        let mut catalog = self.store.catalog.write();
+        let Catalog { unsynced, progress, .. } = &mut *catalog;
         unsynced.append_records(records, progress, self.store.identity.salt);
+        let size_bytes = unsynced.size_bytes;
+        drop(catalog);
+        // These batches are the newest that subscribers read, so they count against the same cache.
+        self.store.recent_batches.reserve_bytes(size_bytes);
     }
 
     pub(super) fn get_unsynced_segment<'a>(

@@ -24,6 +24,8 @@ use crate::wire::PeerMessage;
 
 /// R4: the ranges that may be in flight or in memory. At 64 nodes, 48 are not yet in use.
 const MAX_WINDOW_BYTES: usize = 224 << 20;
+/// The records that wait for a slow disk take their bytes beyond this from that window.
+const FREE_UNSYNCED_BYTES: usize = 128 << 20;
 const MAX_PREFETCH_COUNT: usize = 48;
 /// Per chain. A batch that is stored long before its delivery leaves the cache, and maintenance has
 /// to copy it out of its segment. So the rest of a range stays in memory while the window allows.
@@ -117,7 +119,7 @@ impl RangeFetcher {
         }
         self.restoration.advance(scheduler, view, outbox);
         while scheduler.has_capacity()
-            && let Some(stream) = self.find_next_stream(view)
+            && let Some(stream) = self.find_next_stream(view, outbox)
         {
             stream.start_download(view);
             stream.advance(scheduler, view, outbox);
@@ -136,8 +138,10 @@ impl RangeFetcher {
     }
 
     /// The stream whose next range is causally first, among those that the window admits.
-    fn find_next_stream(&mut self, view: View) -> Option<&mut Stream> {
-        let has_capacity = self.count_free_slots(view.state) > 0;
+    fn find_next_stream(&mut self, view: View, outbox: &Outbox) -> Option<&mut Stream> {
+        let unsynced_count = outbox.unsynced_bytes().saturating_sub(FREE_UNSYNCED_BYTES)
+            / view.state.committee().max_limits().range_bytes;
+        let has_capacity = self.count_free_slots(view.state) > unsynced_count as isize;
         // Ranges that wait for their dependencies must not keep those from being requested.
         let is_exempt =
             |it: &Stream| it.downloads.is_empty() && (it.is_exhausted(view) || !it.is_proven);
