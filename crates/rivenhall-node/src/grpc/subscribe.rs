@@ -26,8 +26,8 @@ use super::service::{NodeService, reject_input};
 use crate::engine::{EngineStopped, Readiness};
 
 /// A response from memory ends with the batch that reaches this size, so that its buffers stay in
-/// the CPU's cache.
-const LIVE_RESPONSE_BYTES: usize = 192 << 10;
+/// the CPU's cache. Each costs a search of every chain, and a cursor at both ends.
+const LIVE_RESPONSE_BYTES: usize = 768 << 10;
 
 /// An attempt examines each pattern, so one per delivery would cost more than the delivery.
 const REGISTRATION_RETRY_DELAY: Duration = Duration::from_secs(5);

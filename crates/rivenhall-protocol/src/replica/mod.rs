@@ -741,15 +741,18 @@ impl Replica {
     /// Returns whether any was stored.
     fn store_ranges(&mut self, now: Duration) -> bool {
         let initial_index = self.state.last_index();
+        // Outrunning maintenance would take the space that compaction works in.
+        let is_blocked = |it: &Self| it.retention.is_awaiting_space(&it.outbox.space, &it.state);
+        let mut has_space = None;
         for chain in Vec::from_iter(self.disseminator.ranges.list_chains()) {
             let mut last_index = None;
-            // Outrunning maintenance would take the space that compaction works in.
             while last_index.replace(self.state.last_index()) < last_index
-                && !self.retention.is_awaiting_space(&self.outbox.space, &self.state)
+                && *has_space.get_or_insert_with(|| !is_blocked(self))
                 && let Some(message) =
                     self.disseminator.ranges.find_next_message(chain, &self.state, &mut self.outbox)
             {
                 self.handle_message(now, chain, message);
+                has_space = None;
             }
         }
         self.state.last_index() > initial_index

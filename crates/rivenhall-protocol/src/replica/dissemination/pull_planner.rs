@@ -1,6 +1,6 @@
 //! R1, R3: which heights of one chain to request next, and from which peer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::backlog::Backlog;
@@ -77,8 +77,8 @@ pub(super) struct PullPlanner<'a> {
     backoffs: &'a Backoffs,
     /// The requests that hold back others.
     awaited: Vec<&'a Pull>,
-    /// The offering peers that may be asked.
-    classes: BTreeMap<NodeId, PeerClass>,
+    /// Indexed by peer. `None` unless it offers a batch and may be asked.
+    classes: Vec<Option<PeerClass>>,
     claimed_height: Height,
     /// The size of the last stored batch stands for each missing one.
     body_bytes: usize,
@@ -110,9 +110,9 @@ impl<'a> PullPlanner<'a> {
             _ => PeerClass::Failed,
         };
         let peers = offers.claims.keys().chain(offers.announcers.values().flatten()).copied();
-        let peers = BTreeSet::from_iter(peers).into_iter().filter(is_usable);
-        let classes = BTreeMap::from_iter(peers.map(|peer| (peer, get_class(peer))));
-        let claims = offers.claims.iter().filter(|it| classes.contains_key(it.0));
+        let mut classes = vec![None; view.state.committee().size()];
+        peers.filter(is_usable).for_each(|peer| classes[peer.index()] = Some(get_class(peer)));
+        let claims = offers.claims.iter().filter(|it| classes[it.0.index()].is_some());
         let claimed_height = claims.map(|it| *it.1).max().unwrap_or_default();
         let is_awaited = |pull: &&Pull| !(can_repeat && overdue_peers.contains(&pull.peer));
         let awaited = Vec::from_iter(pulls.iter().filter(is_awaited));
@@ -145,7 +145,8 @@ impl<'a> PullPlanner<'a> {
         let claimers = self.offers.claims.iter().filter(move |it| *it.1 >= height).map(|it| *it.0);
         let peers = is_needed.then(|| self.list_announcers(height).chain(claimers));
         peers.into_iter().flatten().filter(move |peer| {
-            self.classes.get(peer).is_some_and(|&class| awaited_class.is_none_or(|it| class < it))
+            self.classes[peer.index()]
+                .is_some_and(|class| awaited_class.is_none_or(|it| class < it))
         })
     }
 
@@ -201,9 +202,9 @@ impl<'a> PullPlanner<'a> {
             fetch: Fetch::new(FetchKind::Batches, chain, first_requested, last),
             first_needed: first,
             cause,
-            class: match self.classes[&peer] {
+            class: match self.classes[peer.index()]? {
                 PeerClass::Failed => PeerClass::Failed,
-                _ => self.list_candidates(first).map(|it| self.classes[&it]).min()?,
+                _ => self.list_candidates(first).filter_map(|it| self.classes[it.index()]).min()?,
             },
             sent_at: view.now,
             timeout: timeout
@@ -212,7 +213,7 @@ impl<'a> PullPlanner<'a> {
             received_bytes: 0,
         };
         if pull.class == PeerClass::Failed {
-            self.classes.remove(&peer);
+            self.classes[peer.index()] = None;
         } else {
             self.awaited_count += count;
         }
