@@ -20,6 +20,7 @@ mod foreground;
 mod grpc;
 mod http;
 mod identity;
+mod idle_polling;
 mod key_file;
 mod listener;
 mod log_limiter;

@@ -20,6 +20,7 @@ use crate::error::{NodeError, Result};
 use crate::grpc;
 use crate::http::serve_http;
 use crate::identity::Identity;
+use crate::idle_polling::start_idle_polling;
 use crate::listener::Ports;
 use crate::monitor::{Monitor, NodeContext};
 use crate::peer::{
@@ -145,6 +146,9 @@ impl Node {
             supervisor.clone(),
         );
         supervisor.spawn_service("engine", engine_task.run());
+        if start_config.poll_idle_cores {
+            start_idle_polling(engine.clone(), &supervisor)?;
+        }
         supervisor.spawn_service(
             "membership",
             follow_membership(engine.clone(), committee.clone(), trust.clone()),

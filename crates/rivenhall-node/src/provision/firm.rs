@@ -316,6 +316,7 @@ pub(super) fn create_node_config(
         signing_key: SIGNING_KEY_FILE.into(),
         consumers: Default::default(),
         discard_unread_messages: false,
+        poll_idle_cores: false,
         grpc_socket: None,
         listen: plan.listen,
         tls: get_credential_paths("node"),
