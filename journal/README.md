@@ -83,6 +83,7 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [client-scheduling](client-scheduling.md) | Priority paid in bytes, and one scan for many filters |
 | [wake-ups](wake-ups.md) | Two workers, which sleep between polls under load; where the node's CPU time goes |
 | [node-threads](node-threads.md) | Two workers and the allocator's stacks stay; why the cost per message has not fallen |
+| [catch-up-cost](catch-up-cost.md) | What a node that is behind costs, its memory, and polling idle cores |
 | [node-cost](node-cost.md) | Small cuts in a flat profile; our own TLS records and BLAKE3 lanes are not worth their code |
 | [client-data-path](client-data-path.md) | Cached reads in the calling task, and replay without hashing |
 | [reference-load](reference-load.md) | Runs on 64 machines, and why the p99 at 50,000/s misses its goal |

@@ -82,3 +82,24 @@ Seven nodes at 600/s passed the checker with and without [B12](sending-before-sy
 later all did while two disks stalled.
 
 Memory does not cover a disk that is too slow for the load. On 64 machines, one wrote about 25 MB/s for 35 s, and its subscriber fell 40 s behind.
+
+## A disk that is slower than the load
+
+At 100 MB/s, that episode left 2.6 GB unwritten. No option within 1 GiB keeps every byte, so the node has to show batches that it does not store. None is built.
+
+| Option | What it needs, or why not |
+|---|---|
+| More memory | Each 256 MiB cover 3.4 s more. |
+| Compaction or compression before the write | Payloads are incompressible, and a shard needs a closed range, which a quiet chain takes 8 s to fill. |
+| The subscriber moves to a sibling | Clients do that once the node is no longer current (C1). It does not help a firm with one node, or a subscriber that is pinned to one. |
+| **Omit the bodies of batches that `q` peers have reported, and fetch them later as [patches](damage-repair.md)** | The smallest design: the log keeps its order, and 3% of its bytes. See below. |
+| A second delivery frontier in memory, with the log catching up behind it | It leaves the log alone, but needs a second copy of the delivery state, and every byte twice. The log's frontier must also deliver in the order that was shown, or subscriptions need two sources. |
+| Skip as after a snapshot (G5) | A skip is only for what every holder has released, and replays would have a gap. |
+
+Omitted bodies have a short argument. The first node to omit a batch has `q` reports from nodes that stored it, so `q-f` honest nodes hold it, as for B11. P3
+and P4 then follow from S8 unchanged, because the node's deliveries are durable or covered by that barrier. What is missing is larger than that:
+
+- A start replays batches from their bodies, and treats damage after the checkpoint as a disk loss. The record would need the batch's summary instead.
+- The node must release nothing above its first missing body, or the peers would delete it (G1). A node that stays too slow then fills their disks.
+- It must not count as a holder for fetches, shards or S4 until it has the patch. Its ack says otherwise today, and later acks cover all earlier heights.
+- Patches are one file per batch with a certificate, for rare damage. This case has 55,000 batches.
