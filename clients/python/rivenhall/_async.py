@@ -4,6 +4,7 @@ Every coroutine is cancel-safe, so `asyncio.timeout` takes the place of `timeout
 """
 
 from collections.abc import Generator, Mapping, Sequence
+from datetime import datetime, timedelta
 from os import PathLike
 from typing import Any, Self, Unpack
 
@@ -136,7 +137,13 @@ class AsyncClient(_base.BaseClient):
     async def get_current_cursor(self, timeout: float = 30) -> Cursor:
         return await run_operation(self._native.get_current_cursor(timeout))
 
-    async def get_certificate(self, id: MessageId | str) -> Certificate:
+    async def find_cursor(self, since: datetime | timedelta, timeout: float = 30) -> Cursor:
+        return await run_operation(self._native.find_cursor(since, timeout))
+
+    async def get_message(self, id: MessageId | Requirement | str) -> Message:
+        return await run_operation(self._native.get_message(id))
+
+    async def get_certificate(self, id: MessageId | Requirement | str) -> Certificate:
         return await run_operation(self._native.get_certificate(id))
 
     async def get_evidence(self, node: int) -> str:

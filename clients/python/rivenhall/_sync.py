@@ -1,6 +1,7 @@
 """The blocking classes. They are thread-safe, and wait without the GIL."""
 
 from collections.abc import Mapping, Sequence
+from datetime import datetime, timedelta
 from os import PathLike
 from typing import Self, Unpack
 
@@ -161,7 +162,15 @@ class Client(_base.BaseClient):
         """Covers what f+1 nodes have delivered. Fails unless a node is current by `timeout`."""
         return self._native.get_current_cursor(timeout).wait()
 
-    def get_certificate(self, id: MessageId | str) -> Certificate:
+    def find_cursor(self, since: datetime | timedelta, timeout: float = 30) -> Cursor:
+        """Precedes all that one node has delivered since a time of its clock, or for that long."""
+        return self._native.find_cursor(since, timeout).wait()
+
+    def get_message(self, id: MessageId | Requirement | str) -> Message:
+        """Returns a message by its ID or `FIRM/PRODUCER/NUMBER`, from a node's log or archive."""
+        return self._native.get_message(id).wait()
+
+    def get_certificate(self, id: MessageId | Requirement | str) -> Certificate:
         """Returns the verified certificate from the first node that has delivered the message."""
         return self._native.get_certificate(id).wait()
 

@@ -1,5 +1,6 @@
 //! A verified message certificate.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::path::PathBuf;
 
@@ -69,6 +70,11 @@ impl Certificate {
     #[getter]
     fn requires(&self) -> Vec<Requirement> {
         Requirement::wrap_all(&self.0.requires)
+    }
+
+    #[getter]
+    fn headers(&self) -> BTreeMap<&str, &str> {
+        self.0.headers.iter().collect()
     }
 
     #[getter]

@@ -2,20 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
 
 use pyo3::prelude::*;
 use rivenhall_api::{decode_cursor, proto};
-use rivenhall_client::{self as client, NodeId, ProducerOptions, SubscribeOptions};
+use rivenhall_client::{self as client, NodeId, NodeTime, ProducerOptions, SubscribeOptions};
 
 use crate::certificate::Certificate;
 use crate::consumer::{Consumer, ConsumerStatus};
 use crate::cursor::Cursor;
 use crate::error::convert_error;
-use crate::ids::{MessageId, TextOr, parse_text};
+use crate::ids::{MessageKey, TextOr, parse_text};
 use crate::operation::{Operation, parse_seconds};
 use crate::producer::Producer;
 use crate::runtime::Runtime;
-use crate::subscriber::Subscriber;
+use crate::subscriber::{Message, Subscriber};
 
 #[pyclass(frozen, module = "rivenhall._native")]
 #[derive(Clone)]
@@ -220,8 +221,30 @@ impl Client {
         }))
     }
 
-    fn get_certificate(&self, id: TextOr<Bound<'_, MessageId>>) -> PyResult<Operation> {
-        let (client, id) = (self.inner.clone(), id.to_message_id()?);
+    fn find_cursor(&self, since: Since, timeout: f64) -> PyResult<Operation> {
+        let (client, timeout) =
+            (self.clone(), parse_seconds("timeout", Some(timeout), Default::default())?);
+        let time = match since {
+            Since::Time(time) => NodeTime::At(time),
+            Since::Age(age) => NodeTime::Ago(age),
+        };
+        Ok(Operation::spawn(self.runtime, async move {
+            Ok(client
+                .wrap_cursor(client.inner.find_cursor(time, timeout).await.map_err(convert_error)?))
+        }))
+    }
+
+    fn get_message(&self, id: MessageKey<'_>) -> PyResult<Operation> {
+        let (client, key) = (self.clone(), id.to_key()?);
+        Ok(Operation::spawn(self.runtime, async move {
+            let (inner, cursor) =
+                client.inner.get_message_with_cursor(key).await.map_err(convert_error)?;
+            Ok(Message { inner, cursor: client.wrap_cursor(cursor) })
+        }))
+    }
+
+    fn get_certificate(&self, id: MessageKey<'_>) -> PyResult<Operation> {
+        let (client, id) = (self.inner.clone(), id.to_key()?);
         Ok(Operation::spawn(self.runtime, async move {
             Ok(Certificate(client.get_certificate(id).await.map_err(convert_error)?.into()))
         }))
@@ -234,6 +257,14 @@ impl Client {
             Ok(serde_json::to_string_pretty(&proof).expect("the proof was parsed from JSON"))
         })
     }
+}
+
+#[derive(FromPyObject)]
+enum Since {
+    #[pyo3(annotation = "datetime with a time zone")]
+    Time(SystemTime),
+    #[pyo3(annotation = "timedelta")]
+    Age(Duration),
 }
 
 /// The exception is returned and not raised, so that it hides no other node's response.

@@ -21,6 +21,24 @@ pub(crate) fn parse_text<T: FromStr<Err = InvalidInput>>(text: &str) -> PyResult
     text.parse().map_err(convert_error)
 }
 
+#[derive(FromPyObject)]
+pub(crate) enum MessageKey<'py> {
+    #[pyo3(annotation = "str")]
+    Text(PyBackedStr),
+    MessageId(Bound<'py, MessageId>),
+    Requirement(Bound<'py, Requirement>),
+}
+
+impl MessageKey<'_> {
+    pub(crate) fn to_key(&self) -> PyResult<client::MessageKey> {
+        match self {
+            Self::Text(text) => parse_text(text),
+            Self::MessageId(id) => Ok(id.get().0.into()),
+            Self::Requirement(name) => Ok(name.get().0.clone().into()),
+        }
+    }
+}
+
 /// Identifies one copy of a message on every node. `str()` gives `SENDER:SEQUENCE`.
 #[pyclass(frozen, eq, hash, module = "rivenhall")]
 #[derive(PartialEq, Hash)]

@@ -126,10 +126,10 @@ impl Subscriber {
 /// A delivered message. It keeps the buffer of the whole response alive; its `payload` does not.
 #[pyclass(frozen, module = "rivenhall")]
 pub(crate) struct Message {
-    inner: DeliveredMessage,
+    pub(crate) inner: DeliveredMessage,
     /// Resumes after this message. Store it in the same transaction as the message's effects.
     #[pyo3(get)]
-    cursor: Cursor,
+    pub(crate) cursor: Cursor,
 }
 
 #[pymethods]

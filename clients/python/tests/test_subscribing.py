@@ -1,6 +1,7 @@
 """Cursors, named consumers and subscribers that threads share."""
 
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
 
 import pytest
 import rivenhall
@@ -93,3 +94,30 @@ def test_idle_timeout_ends_after_the_delivered_messages(client: Client, name: st
     assert client.get_current_cursor() >= client.observed_cursor
     subscriber = client.subscribe(subjects=[name], idle_timeout=0.05, preferred_node=0)
     assert [message.payload for message in subscriber] == [b"order"]
+
+
+def test_message_is_found_by_id_number_and_time(client: Client, name: str) -> None:
+    producer = client.create_producer(name)
+    first = producer.publish(name, b"first").wait()
+    start_time = datetime.now(UTC) - timedelta(milliseconds=1)
+    second = producer.publish(name, b"second", headers={"desk": "fx", "note": "\u20ac"}).wait()
+    number = rivenhall.Requirement("firm-0", name, 2)
+    keys: list[rivenhall.MessageId | rivenhall.Requirement | str] = [second.id, number, str(number)]
+    for key in keys:
+        message = client.get_message(key)
+        assert (message.id, message.payload) == (second.id, b"second")
+        assert message.fingerprint == second.fingerprint
+        assert message.headers == {"desk": "fx", "note": "\u20ac"}
+        assert message.headers == client.get_certificate(key).headers
+        assert message.timestamp and start_time <= message.timestamp <= datetime.now(UTC)
+    resumed = client.subscribe(client.get_message(first.id).cursor, subjects=[name])
+    assert resumed.read_message().id == second.id
+
+    for since in (timedelta(days=1), start_time - timedelta(days=1)):
+        subscriber = client.subscribe(client.find_cursor(since), subjects=[name])
+        assert subscriber.read_message().id == first.id
+    assert client.find_cursor(start_time + timedelta(days=1)) >= message.cursor
+    with pytest.raises(rivenhall.NotFoundError, match=f"{name}/3"):
+        client.get_message(f"firm-0/{name}/3")
+    with pytest.raises(rivenhall.InvalidInputError, match="reserved"):
+        producer.publish(name, b"", headers={"rivenhall-envelope": "0"})

@@ -31,6 +31,10 @@ pub trait BoundedMessage: Message + Default + 'static {
 }
 
 impl BoundedMessage for proto::CommitCursorResponse {}
+impl BoundedMessage for proto::FindCursorRequest {}
+impl BoundedMessage for proto::FindCursorResponse {}
+impl BoundedMessage for proto::GetMessageRequest {}
+impl BoundedMessage for proto::GetMessageResponse {}
 impl BoundedMessage for proto::GetCertificateRequest {}
 impl BoundedMessage for proto::GetCertificateResponse {}
 impl BoundedMessage for proto::GetEvidenceRequest {}

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use rivenhall_protocol::{
-    Cursor, Digest, InvalidInput, MessageId, NodeId, Receipt, Requirement, Sequence,
+    Cursor, Digest, InvalidInput, MessageId, MessageKey, NodeId, Receipt, Requirement, Sequence,
 };
 
 use crate::proto;
@@ -39,6 +39,27 @@ pub fn decode_cursor(entries: &[proto::MessageId]) -> Result<Cursor, InvalidInpu
         cursor.advance(id);
     }
     Ok(cursor)
+}
+
+/// The fields `id` and `number` of a look-up's request.
+pub fn encode_message_key(
+    key: &MessageKey,
+) -> (Option<proto::MessageId>, Option<proto::Requirement>) {
+    match key {
+        MessageKey::Id(id) => (Some((*id).into()), None),
+        MessageKey::Number(name) => (None, Some(name.into())),
+    }
+}
+
+pub fn decode_message_key(
+    id: Option<proto::MessageId>,
+    number: Option<proto::Requirement>,
+) -> Result<MessageKey, InvalidInput> {
+    match (id, number) {
+        (Some(id), None) => id.try_into().map(MessageKey::Id),
+        (None, Some(number)) => number.try_into().map(MessageKey::Number),
+        _ => Err(InvalidInput::new("message", "", "either number or id is required")),
+    }
 }
 
 impl From<MessageId> for proto::MessageId {

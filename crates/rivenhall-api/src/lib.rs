@@ -25,7 +25,10 @@ pub use cleartext::{CLEARTEXT_PROTOCOL, ClientStream, accept_cleartext};
 pub use codec::{BoundedMessage, EncodedSessionRequest};
 pub use committee_file::{CommitteeFile, CommitteeFileError, FirmEntry, NodeEntry};
 pub use connector::{CommitteeMetadata, ConnectError, Connector, GrpcClient, describe_error};
-pub use convert::{decode_cursor, decode_digest, decode_node_id, encode_cursor};
+pub use convert::{
+    decode_cursor, decode_digest, decode_message_key, decode_node_id, encode_cursor,
+    encode_message_key,
+};
 pub use dial::{create_socket, race_addresses};
 pub use file::{FileError, load_toml, read_text, resolve_path, save_toml};
 pub use input_monitor::{InputMonitor, InputSample};

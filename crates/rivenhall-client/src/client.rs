@@ -8,7 +8,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use rivenhall_api::{Connector, GrpcClient, proto};
 use rivenhall_protocol::{
-    CertificateVerifier, Committee, Cursor, EquivocationProof, MessageCertificate, MessageId,
+    CertificateVerifier, Committee, Cursor, EquivocationProof, MessageCertificate, MessageKey,
     NodeId, ProducerName,
 };
 use tokio::time::{Instant, timeout_at};
@@ -103,36 +103,6 @@ impl Client {
             async move { connection.get_producer(request).await }
         })
         .await
-    }
-
-    /// Returns the certificate of message `id`, verified against the committee, from the first
-    /// node that has delivered the message. Each node that responds gets 48 s to read its archive.
-    pub async fn get_certificate(&self, id: MessageId) -> Result<MessageCertificate, Error> {
-        self.resolve_sender(Some(id.sender.0.into())).await;
-        Cursor::from_iter([id]).validate(self.committee())?;
-        let request_certificate = move |mut connection: GrpcClient| async move {
-            connection.get_certificate(proto::GetCertificateRequest { id: Some(id.into()) }).await
-        };
-        let (node, response) = match self.call_any_node(Duration::MAX, request_certificate).await {
-            // A node sends only PING responses while it searches its archive. The error of a node
-            // that lacks the message takes precedence over that timeout.
-            Err(Error::Unavailable(_) | Error::NotFound(_)) => {
-                let mut selector = self.create_selector(Role::Subscriber, None)?;
-                let response = selector.call_with_max_timeout(&request_certificate).await?;
-                (selector.endpoint().node, response)
-            }
-            result => result?,
-        };
-        let verify = || async {
-            verify_certificate(
-                &response.certificate,
-                id,
-                &mut CertificateVerifier::new(self.committee()),
-            )
-        };
-        self.verify_with_history(verify)
-            .await
-            .map_err(|cause| Error::new_invalid_response(node, cause))
     }
 
     /// Returns the proof that `node` equivocated, verified against the committee, from the first
@@ -243,17 +213,18 @@ fn verify_evidence(
     Ok(proof)
 }
 
-/// Decodes a certificate, and checks that a quorum of `committee` signed it for message `id`.
+/// Decodes a certificate, and checks that a quorum of `committee` signed it for message `key`.
 pub(crate) fn verify_certificate(
     encoding: &[u8],
-    id: MessageId,
+    key: &MessageKey,
     verifier: &mut CertificateVerifier,
 ) -> Result<MessageCertificate, String> {
     let certificate = MessageCertificate::decode(encoding)
         .and_then(|certificate| verifier.verify_message(&certificate).map(|()| certificate))
-        .map_err(|error| format!("the certificate of message {id} is not valid: {error}"))?;
-    if certificate.id != id {
-        return Err(format!("the certificate is for message {}; expected {id}", certificate.id));
+        .map_err(|error| format!("the certificate of message {key} is not valid: {error}"))?;
+    let origin = (&*certificate.firm, &*certificate.producer, certificate.producer_sequence);
+    if !key.matches(certificate.id, origin) {
+        return Err(format!("the certificate is for message {}; expected {key}", certificate.id));
     }
     Ok(certificate)
 }

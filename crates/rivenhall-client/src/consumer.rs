@@ -249,7 +249,7 @@ async fn send_commit(
 }
 
 /// Repeats `call_nodes` while all of its results are temporary errors, and returns the successes.
-async fn retry_until_any_success<T, F: Future<Output = Vec<Result<T, Error>>>>(
+pub(crate) async fn retry_until_any_success<T, F: Future<Output = Vec<Result<T, Error>>>>(
     timeout: Duration,
     call_nodes: impl Fn() -> F,
 ) -> Result<Vec<T>, Error> {

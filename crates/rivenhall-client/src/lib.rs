@@ -23,6 +23,7 @@ mod consumer;
 mod error;
 mod freshness;
 mod governance;
+mod lookups;
 mod multiplexer;
 mod observed;
 mod outcome;
@@ -37,6 +38,7 @@ pub use bytes::Bytes;
 pub use client::Client;
 pub use consumer::Consumer;
 pub use error::Error;
+pub use lookups::NodeTime;
 pub use outcome::{Certified, Failure, FailureReason, Outcome, PendingOutcome, PublishError};
 pub use producer::{Producer, ProducerCounters, ProducerOptions};
 pub use publication::Publication;
@@ -44,8 +46,8 @@ pub use rivenhall_api::Profile;
 pub use rivenhall_api::proto::{ConsumerStatus, GetStatusResponse as NodeStatus, RefusalReason};
 pub use rivenhall_protocol::{
     Committee, ConsumerName, Cursor, Digest, EquivocationProof, Headers, InvalidInput,
-    MessageCertificate, MessageId, NodeId, ProducerName, Receipt, Requirement, Sequence,
-    SubjectPattern,
+    MessageCertificate, MessageId, MessageKey, NodeId, ProducerName, Receipt, Requirement,
+    Sequence, SubjectPattern,
 };
 pub use subscriber::{DeliveredMessage, SubscribeOptions, Subscriber};
 

@@ -66,6 +66,7 @@ pub use types::message::{
 };
 pub use types::message_certificate::{CertificateError, CertificateVerifier, MessageCertificate};
 pub use types::message_headers::Headers;
+pub use types::message_key::MessageKey;
 pub use types::names::{MAX_NAME_BYTES, ProducerKey, ProducerName, Requirement};
 pub use types::opening::Opening;
 pub use types::outline::{HeightRanges, History, Outline, OutlineSet};

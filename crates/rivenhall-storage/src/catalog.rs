@@ -97,6 +97,12 @@ impl Catalog {
         self.sealed[..count].last().map_or(&self.manifest.deleted, |it| &it.progress)
     }
 
+    /// The end of the last sealed segment before `first_index`, or else of the deleted segments.
+    pub(crate) fn find_progress_before(&self, first_index: LogIndex) -> &LogProgress {
+        let count = self.sealed.partition_point(|it| it.first_index < first_index);
+        self.sealed[..count].last().map_or(&self.manifest.deleted, |it| &it.progress)
+    }
+
     /// How many of the oldest sealed segments are retired.
     pub(crate) fn count_retired(&self) -> usize {
         self.sealed.partition_point(|summary| summary.first_index <= self.retired.last_index)

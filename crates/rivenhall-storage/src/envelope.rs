@@ -95,6 +95,12 @@ impl Envelope<'_> {
     }
 }
 
+/// The offset after the envelope at `offset`, which is not verified.
+pub(crate) fn skip_envelope(file: &NamedFile, offset: u64) -> Option<u64> {
+    let body_bytes = file.read_at(offset, PREFIX_BYTES).ok()?.slice(16..).get_u64_le();
+    (offset + PREFIX_BYTES).checked_add(body_bytes).filter(|&end| end <= i64::MAX as u64 / 2)
+}
+
 pub(crate) fn encode_body(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("postcard encodes every collection of known length")
 }

@@ -15,6 +15,8 @@ use crate::directory::{Directory, FileName};
 use crate::envelope::{Envelope, PREFIX_BYTES};
 use crate::error::Result;
 use crate::identity::Salt;
+use crate::lookup_table::{DeliveryRow, LookupTables, MIN_ROW_COUNT, RunRow, TableReader};
+use crate::number_search::{NumberQuery, Probe, RunDigests};
 use crate::segment::Position;
 use crate::summary::{ChainProgress, LogProgress, ProducerFilter, ProducerHash, SegmentSummary};
 
@@ -93,6 +95,8 @@ pub(crate) struct SegmentIndex {
     // Derived from `entries.deliveries`, to which the positions refer.
     positions_by_chain: BTreeMap<NodeId, Vec<u32>>,
     positions_with_duplicates: Vec<u32>,
+    run_digests: RunDigests,
+    /// Only those of this node's firm.
     runs: BTreeSet<RunKey>,
     max_run_length: u32,
     latest_unix_ms: u64,
@@ -111,6 +115,7 @@ impl SegmentIndex {
             },
             positions_by_chain: BTreeMap::new(),
             positions_with_duplicates: Vec::new(),
+            run_digests: RunDigests::default(),
             runs: BTreeSet::new(),
             max_run_length: 0,
             latest_unix_ms: 0,
@@ -147,6 +152,7 @@ impl SegmentIndex {
         if !entry.delivery.duplicates.is_empty() {
             self.positions_with_duplicates.push(delivery_position);
         }
+        self.run_digests.add_delivery(&entry.delivery, delivery_position);
         let own_runs = entry.delivery.producers.iter().take_while(|_| entry.delivery.is_own_firm);
         for (run, run_position) in own_runs.zip(0..) {
             let producer = ProducerHash::new(&self.salt, run.producer);
@@ -231,6 +237,23 @@ impl SegmentIndex {
             .collect()
     }
 
+    /// See [`RunDigests::probe_slice`].
+    pub(crate) fn probe_number(&self, query: NumberQuery, slice_index: usize) -> Option<Probe> {
+        self.run_digests.probe_slice(&self.entries.deliveries, query, slice_index)
+    }
+
+    /// Each chain's last message before the delivery of `id`. `None` if that is missing, or a skip.
+    pub(crate) fn list_ids_before(&self, id: MessageId) -> Option<Vec<MessageId>> {
+        let end = self.find_delivery(id.sender, |it| it.sequence >= id.sequence);
+        let end_index = end.filter(|entry| !entry.delivery.is_skip())?.index;
+        let find_last_id = |(&sender, positions): (&NodeId, &Vec<u32>)| {
+            let count = positions.partition_point(|&it| self.get_entry(it).index < end_index);
+            let delivery = &*self.get_entry(*positions[..count].last()?).delivery;
+            Some(MessageId { sender, sequence: ChainProgress::from(delivery).sequence })
+        };
+        Some(self.positions_by_chain.iter().filter_map(find_last_id).collect())
+    }
+
     pub(crate) fn summarize(&self, progress: LogProgress) -> SegmentSummary {
         let mut first_duplicates = BTreeMap::new();
         for delivery in self.list_deliveries_with_duplicates() {
@@ -267,6 +290,7 @@ impl SegmentIndex {
             });
         size_of::<Self>()
             + key_bytes
+            + self.run_digests.estimate_memory_bytes()
             + size_of_val(&self.entries.offsets[..])
             + delivery_bytes.sum::<usize>()
     }
@@ -275,7 +299,44 @@ impl SegmentIndex {
         let salt = &self.salt;
         let summary = Envelope { magic: SUMMARY_MAGIC, salt }.encode_value(summary);
         let entries = (&self.entries, DeliveryTimes::new(&self.entries.deliveries));
-        [summary, Envelope { magic: ENTRIES_MAGIC, salt }.encode_value(&entries)].concat()
+        let [tables, pages] =
+            if self.needs_tables() { self.encode_tables() } else { Default::default() };
+        [summary, Envelope { magic: ENTRIES_MAGIC, salt }.encode_value(&entries), tables, pages]
+            .concat()
+    }
+
+    fn needs_tables(&self) -> bool {
+        self.entries.offsets.len() + self.run_digests.run_count() >= MIN_ROW_COUNT
+    }
+
+    fn encode_tables(&self) -> [Vec<u8>; 2] {
+        let indexes = (self.first_index().0..self.get_end().index.0).map(LogIndex);
+        let records = Vec::from_iter(indexes.zip(self.entries.offsets.iter().copied()));
+        let (mut deliveries, mut runs) =
+            (Vec::new(), Vec::with_capacity(self.run_digests.run_count()));
+        for &position in self.positions_by_chain.values().flatten() {
+            let IndexedDelivery { index, delivery } = self.get_entry(position);
+            let (chain, progress) = (delivery.chain, delivery.as_ref().into());
+            deliveries.push(DeliveryRow { chain, index: *index, progress });
+            runs.extend(delivery.producers.iter().map(|run| RunRow {
+                producer: ProducerHash::new(&self.salt, run.producer),
+                chain,
+                first_number: run.first_number,
+                count: run.count,
+                first_sequence: run.first_sequence,
+            }));
+        }
+        runs.sort_unstable();
+        LookupTables::encode_rows(self.first_index(), (&records, &deliveries, &runs), &self.salt)
+    }
+
+    /// Whether the file `name`, which holds this index, also has its tables.
+    pub(crate) fn has_intact_tables(&self, directory: &Directory, name: FileName) -> Result<bool> {
+        let verify_tables = |file| {
+            let tables = &LookupTables::read_file(&file, self.first_index(), &self.salt)?;
+            TableReader { tables, file: &file, salt: &self.salt }.verify_pages()
+        };
+        Ok(!self.needs_tables() || directory.open_file(name)?.and_then(verify_tables).is_some())
     }
 
     /// Returns `None` if the file and its copy are missing or damaged.

@@ -20,10 +20,12 @@ mod file_system;
 mod history;
 mod identity;
 mod index;
+mod lookup_table;
 mod loss;
 mod maintenance;
 mod manifest;
 mod mirror;
+mod number_search;
 mod pending_sync;
 mod reader;
 mod recent_batches;
@@ -52,6 +54,8 @@ pub use identity::Salt;
 pub use loss::prepare_store;
 pub use maintenance::Maintainer;
 pub use pending_sync::{FinishedSync, PendingSync};
-pub use reader::{BatchVisitor, DeliveredBatch, StoreReader, StoredBatch, Subscription};
+pub use reader::{
+    BatchVisitor, DeliveredBatch, FoundMessage, StoreReader, StoredBatch, Subscription,
+};
 pub use store::{StoreOptions, format_store, open_store};
 pub use writer::StoreWriter;

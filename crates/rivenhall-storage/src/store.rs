@@ -19,6 +19,7 @@ use crate::file_system::{FileSystem, MeteredFileSystem};
 use crate::history::{HistoryStore, recover_history};
 use crate::identity::{Identity, Salt};
 use crate::index::SegmentIndex;
+use crate::lookup_table::LookupTables;
 use crate::loss::{commit_loss, remove_files, verify_own_batches};
 use crate::maintenance::{Spare, derive_segment_bytes};
 use crate::reader::StoreReader;
@@ -153,6 +154,10 @@ pub fn open_store(
         loaded_batches: Cache::new(loaded_batches_bytes, estimate_batch_bytes),
         replayed_batches: Cache::new(replayed_batches_bytes, estimate_raw_batch_bytes),
         indexes: Cache::new(options.index_cache_bytes, SegmentIndex::estimate_memory_bytes),
+        lookup_tables: Cache::new(
+            options.index_cache_bytes / 2,
+            LookupTables::estimate_memory_bytes,
+        ),
         history: HistoryStore::new(options.index_cache_bytes),
         index_repair: Mutex::new(()),
         damage: DamageQueue::default(),
@@ -201,6 +206,8 @@ pub(crate) struct Store {
     pub(crate) replayed_batches: Cache<Batch>,
     /// By the segment's first index.
     pub(crate) indexes: Cache<SegmentIndex>,
+    /// Filled by look-ups. By default it has space for the tables of 40 million runs.
+    pub(crate) lookup_tables: Cache<LookupTables>,
     pub(crate) history: HistoryStore,
     /// Excludes two threads from one temporary file. Readers only try it, and never wait.
     pub(crate) index_repair: Mutex<()>,

@@ -163,7 +163,7 @@ impl LogProgress {
 }
 
 /// A keyed hash of a producer name. A collision costs a read and never changes an answer.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct ProducerHash(u64);
 
 impl ProducerHash {

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use humantime::Timestamp;
 use rivenhall_api::{CommitteeFile, read_text};
-use rivenhall_client::Client;
+use rivenhall_client::{Client, NodeTime};
 use rivenhall_node::provision::FirmDirectory;
 use rivenhall_protocol::{Committee, HistoryFile};
 
@@ -90,6 +90,15 @@ fn parse_validity(text: &str) -> Result<Duration, &'static str> {
     let validity = rivenhall_node::parse_duration(text)?;
     let is_in_range = (Duration::from_secs(1)..=MAX_VALIDITY).contains(&validity);
     is_in_range.then_some(validity).ok_or("expected a duration from 1s to 100years")
+}
+
+pub(crate) fn parse_node_time(text: &str) -> Result<NodeTime, String> {
+    if let Ok(time) = chrono::DateTime::parse_from_rfc3339(text) {
+        return Ok(NodeTime::At(time.into()));
+    }
+    rivenhall_node::parse_duration(text).map(NodeTime::Ago).map_err(|cause| {
+        format!("{cause}, or a time with its offset, such as 2027-01-10T09:30:00Z")
+    })
 }
 
 pub(crate) fn parse_timeout(text: &str) -> Result<Duration, &'static str> {

@@ -334,7 +334,7 @@ impl Attempt<'_> {
                 let encoding = &receipts[index].certificate;
                 // It is empty if the node has deleted the message.
                 let verified = (!encoding.is_empty())
-                    .then(|| verify_certificate(encoding, receipt.id, &mut verifier))
+                    .then(|| verify_certificate(encoding, &receipt.id.into(), &mut verifier))
                     .transpose()?;
                 let message = publications[index].to_message(&name, receipt.producer_sequence);
                 let expected = message.compute_fingerprint(client.firm());

@@ -114,7 +114,7 @@ pub(super) fn count_messages(batch: &proto::DeliveredBatch) -> usize {
 }
 
 /// Appends the batch's messages to `output`. A node without `stored_encoding` ignores that flag.
-pub(super) fn decode_batch(
+pub(crate) fn decode_batch(
     batch: proto::DeliveredBatch,
     sender: NodeId,
     output: &mut Vec<DeliveredMessage>,

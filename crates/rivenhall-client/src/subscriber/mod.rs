@@ -17,6 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::message::DeliveredMessage;
+pub(crate) use self::message::decode_batch;
 use self::stream::SubscriptionStream;
 use crate::observed::ObservedCursor;
 use crate::pool::Role;

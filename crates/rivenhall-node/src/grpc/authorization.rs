@@ -10,7 +10,9 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use rivenhall_api::proto::Method;
-use rivenhall_protocol::{MessageCertificate, ProducerName, SubjectPattern};
+use rivenhall_protocol::{
+    Headers, Message, MessageCertificate, MessageId, ProducerName, SubjectPattern,
+};
 use tonic::{Extensions, Status};
 
 use crate::log_limiter::LogLimiter;
@@ -80,8 +82,10 @@ impl Caller {
             | Method::GetProducer
             | Method::GetGovernance => return Ok(()),
             Method::Publish | Method::PublishSessions => (!publish.is_empty(), "publish"),
-            Method::Subscribe => (!subscribe.is_empty(), "subscribe"),
-            Method::GetCertificate => (!subscribe.is_empty() || !publish.is_empty(), "subscribe"),
+            Method::Subscribe | Method::FindCursor => (!subscribe.is_empty(), "subscribe"),
+            Method::GetCertificate | Method::GetMessage => {
+                (!subscribe.is_empty() || !publish.is_empty(), "subscribe")
+            }
             Method::CommitCursor => (!consumers.is_empty(), "consumers"),
             Method::ListConsumers => (!consumers.is_empty() || *admin, "consumers"),
             Method::SetAbandoned | Method::Settle | Method::SubmitApprovals => (*admin, "admin"),
@@ -134,8 +138,30 @@ impl Caller {
         own_firm: &str,
     ) -> Result {
         let MessageCertificate { id, firm, subject, producer, .. } = certificate;
+        self.check_lookup(*id, subject, producer, firm == own_firm)
+    }
+
+    /// The client must be able to read the message. If that is private, it is enough that the client
+    /// may publish it, because a retry decrypts the original in order to compare it.
+    pub(super) fn check_message(
+        &self,
+        id: MessageId,
+        message: &Message,
+        is_own_firm: bool,
+    ) -> Result {
+        let is_private = message.headers.get(Headers::ENVELOPE_KEY).is_some();
+        self.check_lookup(id, message.subject, message.producer, is_own_firm && is_private)
+    }
+
+    fn check_lookup(
+        &self,
+        id: MessageId,
+        subject: &str,
+        producer: &str,
+        is_open_to_publisher: bool,
+    ) -> Result {
         let may_read = self.permissions.subscribe.iter().any(|pattern| pattern.matches(subject));
-        let may_publish = firm == own_firm
+        let may_publish = is_open_to_publisher
             && self.may_publish(subject)
             && producer.parse().is_ok_and(|producer| self.may_use_producer(&producer));
         self.require_permission(

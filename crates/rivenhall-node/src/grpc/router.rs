@@ -19,8 +19,8 @@ use tonic::service::Routes;
 use tonic::{Code, Status};
 
 use super::authorization::Caller;
-use super::certificates::send_certificate;
 use super::frame::Frame;
+use super::lookups::serve_lookup;
 use super::publish::{PublishContext, PublishStream};
 use super::requests::{RequestLimit, RequestReceiver};
 use super::responses::{Reservation, Responder, ResponseSender};
@@ -84,9 +84,10 @@ impl Router {
                 drop(head);
                 self.serve_subscription(requests, responder, &caller).await;
             }
-            Method::GetCertificate => {
+            Method::GetCertificate | Method::GetMessage | Method::FindCursor => {
                 let service = &self.service;
-                let serve = |sender| Box::pin(send_certificate(service, &caller, requests, sender));
+                let serve =
+                    |sender| Box::pin(serve_lookup(method, service, &caller, requests, sender));
                 responder.run_handler(serve).await;
             }
             _ => {

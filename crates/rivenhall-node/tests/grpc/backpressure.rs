@@ -262,7 +262,7 @@ async fn message_that_is_deleted_before_its_receipt_is_read_still_gets_it() {
     publish_all(&cluster.connect_client(0).await, [create_large_request("closing", 1)]).await;
     for number in 1.. {
         publish_all(&other_client, [create_large_request(&format!("filler-{number}"), 1)]).await;
-        let request = GetCertificateRequest { id: Some(create_id(0, 1201)) };
+        let request = GetCertificateRequest { id: Some(create_id(0, 1201)), number: None };
         if client.get_certificate(request).await.is_err() {
             break;
         }

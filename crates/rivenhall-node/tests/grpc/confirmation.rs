@@ -79,7 +79,10 @@ async fn b10_subscriber_sees_a_message_whose_receipt_and_certificate_wait_for_a_
     assert_eq!(list_numbers(&subscription.read_until(&[create_id(0, 2)]).await), [1, 2]);
 
     let get_certificate = async || {
-        client.clone().get_certificate(GetCertificateRequest { id: Some(create_id(0, 2)) }).await
+        client
+            .clone()
+            .get_certificate(GetCertificateRequest { id: Some(create_id(0, 2)), number: None })
+            .await
     };
     assert_eq!(get_certificate().await.unwrap_err().code(), Code::Unavailable);
     let request = GetProducerRequest { firm: "firm-0".into(), producer: "orders".into() };

@@ -146,7 +146,8 @@ async fn certificate_of_an_unknown_message_is_an_error() {
         (Some(create_id(0, 2)), Code::NotFound, "0:2"),
         (Some(create_id(3, u64::MAX)), Code::NotFound, "3:18446744073709551615"),
     ] {
-        let status = client.get_certificate(GetCertificateRequest { id }).await.unwrap_err();
+        let status =
+            client.get_certificate(GetCertificateRequest { id, number: None }).await.unwrap_err();
         assert_contains(status.message(), expected);
         assert_eq!(status.code(), code);
     }

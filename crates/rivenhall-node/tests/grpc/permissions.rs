@@ -4,8 +4,8 @@ use std::fs;
 
 use rivenhall_api::proto::set_abandoned_request::Holder;
 use rivenhall_api::proto::{
-    CommitCursorRequest, GetCertificateRequest, ListConsumersRequest, RefusalReason,
-    SetAbandonedRequest, SettleRequest, SubscribeRequest,
+    CommitCursorRequest, FindCursorRequest, GetCertificateRequest, GetMessageRequest,
+    ListConsumersRequest, RefusalReason, SetAbandonedRequest, SettleRequest, SubscribeRequest,
 };
 use rivenhall_api::{Connector, GrpcClient};
 use rivenhall_node::ClientEntry;
@@ -14,7 +14,9 @@ use rivenhall_protocol::{NodeId, ProducerName};
 use tonic::{Code, Status};
 
 use crate::cluster::{get_status, start_quorum, start_quorum_in, wait_for_status};
-use crate::streams::{SubscribeCall, create_id, create_request, list_numbers, publish_all};
+use crate::streams::{
+    SubscribeCall, create_id, create_request, create_requirement, list_numbers, publish_all,
+};
 
 /// `permissions` is the client's table in `clients.toml`.
 async fn connect_with(cluster: &Cluster, name: &str, permissions: &str) -> GrpcClient {
@@ -41,7 +43,7 @@ async fn start_with_messages() -> (Cluster, GrpcClient) {
 }
 
 fn create_certificate_request(sequence: u64) -> GetCertificateRequest {
-    GetCertificateRequest { id: Some(create_id(0, sequence)) }
+    GetCertificateRequest { id: Some(create_id(0, sequence)), number: None }
 }
 
 fn create_abandon_request() -> SetAbandonedRequest {
@@ -57,6 +59,8 @@ async fn client_without_permissions_can_only_read_the_status() {
     assert_denied(client.publish(requests).await, "client monitor may not call Publish");
     assert_denied(SubscribeCall::open(&client, &[], &[]).await, "`subscribe`");
     assert_denied(client.get_certificate(create_certificate_request(1)).await, "`subscribe`");
+    assert_denied(client.get_message(GetMessageRequest::default()).await, "`subscribe`");
+    assert_denied(client.find_cursor(FindCursorRequest::default()).await, "`subscribe`");
     assert_denied(client.commit_cursor(CommitCursorRequest::default()).await, "`consumers`");
     assert_denied(client.list_consumers(ListConsumersRequest::default()).await, "`consumers`");
     assert_denied(client.set_abandoned(create_abandon_request()).await, "`admin`");
@@ -136,13 +140,40 @@ async fn certificate_needs_permission_for_its_message() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn message_needs_permission_to_read_it_unless_it_is_the_publishers_private_one() {
+    let (cluster, client) = start_with_messages().await;
+    let mut request = create_request("orders", 4..=4);
+    request.messages[0].headers.insert("rivenhall-envelope".into(), "0".into());
+    publish_all(&client, [request]).await.assert_certified(4..=4);
+    for (name, permissions, expected_numbers) in [
+        ("reader", "subscribe = ['settlement.>']", &[1, 3, 4][..]),
+        ("writer", "publish = ['>']\nproducers = ['orders']", &[4]),
+        ("other-writer", "publish = ['>']\nproducers = ['fees']", &[]),
+    ] {
+        let mut client = connect_with(&cluster, name, permissions).await;
+        for number in 1..=4 {
+            let name = create_requirement("firm-0", "orders", number);
+            for (id, name) in [(Some(create_id(0, number)), None), (None, Some(name))] {
+                let result = client.get_message(GetMessageRequest { id, number: name }).await;
+                if expected_numbers.contains(&number) {
+                    let messages = result.unwrap().into_inner().batch.unwrap().messages;
+                    assert_eq!(list_numbers(&messages), [number]);
+                } else {
+                    assert!(!assert_denied(result, "read message").message().contains("secret"));
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn publish_permission_gives_no_certificate_of_another_firms_producer() {
     let (cluster, client) = start_quorum().await;
     publish_all(&cluster.connect_client(2).await, [create_request("orders", 1..=1)]).await;
     wait_for_status(&client, |status| status.delivered == [create_id(2, 1)]).await;
-    let request = GetCertificateRequest { id: Some(create_id(2, 1)) };
+    let request = GetCertificateRequest { id: Some(create_id(2, 1)), number: None };
     let mut writer = connect_with(&cluster, "writer", "publish = ['>']\nproducers = ['*']").await;
-    assert_denied(writer.get_certificate(request).await, "2:1");
+    assert_denied(writer.get_certificate(request.clone()).await, "2:1");
     let mut reader = connect_with(&cluster, "reader", "subscribe = ['>']").await;
     reader.get_certificate(request).await.unwrap();
 }

@@ -87,7 +87,7 @@ async fn another_firm_gets_the_certificate_in_both_encodings() {
     publish_all(&client, [create_request("orders", 1..=3)]).await.assert_certified(1..=3);
     let mut auditor = cluster.connect_client(2).await;
     wait_for_status(&auditor, |status| status.delivered == [create_id(0, 3)]).await;
-    let request = GetCertificateRequest { id: Some(create_id(0, 2)) };
+    let request = GetCertificateRequest { id: Some(create_id(0, 2)), number: None };
     let response = auditor.get_certificate(request).await.unwrap().into_inner();
     let certificate: MessageCertificate = serde_json::from_str(&response.certificate_json).unwrap();
     assert_eq!(certificate.encode(), response.certificate);

@@ -104,7 +104,9 @@ async fn stalled_reads_delay_no_receipt_status_log_read_upload_or_shutdown() {
         };
         let open_calls = async |_| {
             let (mut unary, id) = (client.clone(), Some(create_id(0, 1)));
-            tokio::spawn(async move { unary.get_certificate(GetCertificateRequest { id }).await });
+            tokio::spawn(async move {
+                unary.get_certificate(GetCertificateRequest { id, number: None }).await
+            });
             let retry = futures::stream::iter([create_large_request(1)]);
             (SubscribeCall::open(&client, &[], &[]).await, PublishCall::open(&client, retry).await)
         };
@@ -116,7 +118,7 @@ async fn stalled_reads_delay_no_receipt_status_log_read_upload_or_shutdown() {
     let (cursor, id) = ([create_id(0, MESSAGE_COUNT)], create_id(0, MESSAGE_COUNT + 1));
     let mut subscription = SubscribeCall::open(&client, &cursor, &[]).await.unwrap();
     assert_eq!(subscription.read_until(&[id]).await.len(), 1);
-    let request = GetCertificateRequest { id: Some(id) };
+    let request = GetCertificateRequest { id: Some(id), number: None };
     run_with_timeout(client.clone().get_certificate(request)).await.unwrap();
     wait_for_upload(&client).await;
     cluster.stop_all_nodes().await;

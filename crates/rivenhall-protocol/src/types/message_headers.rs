@@ -29,6 +29,8 @@ impl Headers {
     pub const MAX_BYTES: usize = 8 << 10;
     /// A key with this prefix changes how clients interpret the message. To a node it is like any other.
     pub const RESERVED_PREFIX: &str = "rivenhall-";
+    /// Marks a private message.
+    pub const ENVELOPE_KEY: &str = "rivenhall-envelope";
 
     /// Refuses a reserved key.
     pub fn from_pairs(

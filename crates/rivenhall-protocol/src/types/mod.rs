@@ -21,6 +21,7 @@ pub(crate) mod maintenance;
 pub(crate) mod message;
 pub(crate) mod message_certificate;
 pub(crate) mod message_headers;
+pub(crate) mod message_key;
 pub(crate) mod names;
 pub(crate) mod opening;
 pub(crate) mod outline;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use crc_fast::crc32_iscsi;
 use lz4_flex::block::{compress_prepend_size, decompress_size_prepended};
-use rivenhall_protocol::{Committee, Encoded, LogIndex};
+use rivenhall_protocol::{Committee, Cursor, Encoded, LogIndex};
 use serde::{Deserialize, Serialize};
 
 use super::layout::Generation;
@@ -125,6 +125,11 @@ impl Chunk {
 
     pub(crate) fn deliveries(&self) -> &[IndexedDelivery] {
         self.index.list_deliveries(LogIndex(0))
+    }
+
+    /// Covers what precedes the chunk.
+    pub(crate) fn get_start_cursor(&self) -> Cursor {
+        self.header.start.to_floor_cursor()
     }
 
     pub(crate) fn is_rebuilt(&self) -> bool {

@@ -3,12 +3,14 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use rivenhall_protocol::{Delivery, NodeId, ProducerKey, ProducerRun};
+use rivenhall_protocol::{Cursor, Delivery, MessageId, NodeId, ProducerKey, ProducerRun};
 
 use super::chunk::{ChunkHeader, get_parent_number};
 use super::layout::Generation;
 use super::{Archive, Chunk};
 use crate::error::{Result, StorageError};
+use crate::number_search::{NumberQuery, Probe, probe_slices, search_parts};
+use crate::reader::TimeSearch;
 use crate::summary::{ChainProgress, LogProgress, ProducerHash};
 
 impl Archive {
@@ -78,6 +80,60 @@ impl Archive {
             number -= 1;
         }
         result
+    }
+
+    /// The filters cover only this node's firm, so [`search_parts`] finds the numbers of the others.
+    pub(crate) fn find_number(
+        &self,
+        query: NumberQuery,
+        is_own_firm: bool,
+        check_cancellation: impl Fn() -> Result<()>,
+    ) -> Result<Option<MessageId>> {
+        let probe_chunk = |chunk: &Chunk| {
+            check_cancellation()?;
+            probe_slices(|slice_index| Ok(chunk.index.probe_number(query, slice_index)))
+        };
+        if is_own_firm {
+            let mut found_id = None;
+            self.search_runs(query.producer, &(query.number..=query.number), |chunk, _| {
+                if let Probe::Found(id) = probe_chunk(&chunk)? {
+                    found_id = Some(id);
+                }
+                Ok(found_id.is_some())
+            })?;
+            return Ok(found_id);
+        }
+        let (layout, mut damage) = (self.get_layout()?, None);
+        let found_id = search_parts(1..layout.last_number + 1, |number| {
+            match layout.is_chunk_served(number).then(|| self.load_chunk(number)) {
+                Some(Err(error)) if error.is_damage() => {
+                    // In an outage, the search would otherwise ask for every index.
+                    self.objects.read_id()?.ok_or_else(|| self.describe_damage(number))?;
+                    damage = Some(error);
+                    Ok(Probe::Nothing)
+                }
+                Some(chunk) => probe_chunk(chunk?.as_ref()),
+                None => Ok(Probe::Nothing),
+            }
+        })?;
+        damage.filter(|_| found_id.is_none()).map_or(Ok(found_id), Err)
+    }
+
+    /// A binary search for the delivery at `unix_ms`. A chunk without times moves no cursor.
+    pub(crate) fn find_cursor_at(&self, unix_ms: u64) -> Result<Cursor> {
+        let layout = self.get_layout()?;
+        let (mut low, mut high, mut cursor) = (1, layout.last_number + 1, Cursor::default());
+        while low < high {
+            let (middle, mut search) = (low.midpoint(high), TimeSearch::new(unix_ms));
+            let is_passed = !layout.is_chunk_served(middle) || {
+                let chunk = self.load_chunk(middle)?;
+                search.pass_ids(chunk.get_start_cursor().entries(), 0);
+                search.pass_deliveries(chunk.deliveries())
+            };
+            cursor.merge(&search.cursor);
+            (low, high) = if is_passed { (middle + 1, high) } else { (low, middle) };
+        }
+        Ok(cursor)
     }
 
     /// The chunk to search after those that the filter of chunk `number` covers. If a rebuild has

@@ -85,7 +85,8 @@ impl IndexScrubber {
 /// Writes the index file `name` unless it is intact.
 fn repair_file(reader: &StoreReader, summary: &SegmentSummary, name: FileName) -> Result<()> {
     let Store { directory, identity, index_repair, .. } = &*reader.store;
-    if SegmentIndex::read_copy(directory, name, summary.first_index, &identity.salt)?.is_none()
+    let stored = SegmentIndex::read_copy(directory, name, summary.first_index, &identity.salt)?;
+    if !stored.map_or(Ok(false), |index| index.has_intact_tables(directory, name))?
         && let Some(index) = ignore_lost(reader.load_index(summary))?
     {
         let _guard = index_repair.lock();

@@ -6,6 +6,7 @@ mod delivery;
 mod extract;
 mod legacy;
 mod live;
+mod lookups;
 mod open_segments;
 mod order_check;
 mod outgoing;
@@ -13,6 +14,7 @@ mod queries;
 mod ranges;
 mod receipts;
 mod subscription;
+mod times;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -25,8 +27,10 @@ pub use self::delivered_batch::{DeliveredBatch, StoredBatch};
 pub(crate) use self::delivery::StoredDelivery;
 use self::delivery::decode_raw_batch;
 pub(crate) use self::extract::Extract;
+pub use self::lookups::FoundMessage;
 use self::open_segments::OpenSegments;
 pub use self::subscription::{BatchVisitor, Subscription};
+pub(crate) use self::times::TimeSearch;
 use crate::archive::Archive;
 use crate::directory::FileName;
 use crate::error::{Result, StorageError};
@@ -45,6 +49,7 @@ pub struct StoreReader {
     pub(crate) store: Arc<Store>,
     slowest_medium: Medium,
     is_live: bool,
+    uses_tables: bool,
     open_segments: Option<Arc<OpenSegments>>,
 }
 
@@ -57,7 +62,13 @@ enum Medium {
 
 impl StoreReader {
     pub(crate) fn new(store: Arc<Store>) -> Self {
-        Self { store, slowest_medium: Medium::Archive, is_live: false, open_segments: None }
+        Self {
+            store,
+            slowest_medium: Medium::Archive,
+            is_live: false,
+            uses_tables: false,
+            open_segments: None,
+        }
     }
 
     /// A reader that fails with [`StorageError::NotLocal`] instead of waiting for the archive.
@@ -193,8 +204,10 @@ impl StoreReader {
             let file = Segment::open_carry_file(directory, record.file_number, salt)?;
             return Ok((SegmentReader::new(file)?, Position { index, offset: record.offset }));
         }
-        let (first_index, position) = self
-            .query_index_at(index, |segment| (segment.first_index(), segment.find_record(index)))?;
+        let (first_index, position) = match self.find_record_in_tables(index) {
+            Some((first_index, position)) => (first_index, Some(position)),
+            None => self.query_index_at(index, |it| (it.first_index(), it.find_record(index)))?,
+        };
         let position =
             position.ok_or_else(|| StorageError::from_record(index, "it is not committed"))?;
         Ok((SegmentReader::new(self.store.open_segment(first_index)?)?, position))
@@ -206,6 +219,9 @@ impl StoreReader {
         chain: NodeId,
         is_reached: impl Fn(ChainProgress) -> bool,
     ) -> Result<Option<Arc<Delivery>>> {
+        if let Some(delivery) = self.find_delivery_in_tables(chain, &is_reached) {
+            return Ok(Some(delivery));
+        }
         let result = self.query_index(
             |progress| is_reached(progress.get_chain(chain)),
             |segment| segment.find_delivery(chain, &is_reached).map(|entry| entry.delivery.clone()),

@@ -18,6 +18,7 @@ mod fixture;
 mod legacy;
 mod lookups;
 mod memory_file_system;
+mod message_lookups;
 mod order_check;
 mod overlapping_syncs;
 mod power_loss;

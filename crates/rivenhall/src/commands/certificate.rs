@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow};
 use clap::Subcommand;
 use rivenhall_api::read_text;
-use rivenhall_protocol::{Committee, MessageCertificate, MessageId};
+use rivenhall_protocol::{Committee, MessageCertificate, MessageKey};
 
 use crate::arguments::{CommitteeArguments, ProfileArgument};
 use crate::input::{Framing, PayloadReader};
@@ -22,8 +22,9 @@ pub(crate) enum Command {
     Get {
         #[command(flatten)]
         profile: ProfileArgument,
-        /// The message ID from a receipt or a subscription, such as 0:17
-        id: MessageId,
+        /// The message, such as 0:17 or firm-0/payments/3
+        #[arg(value_name = "ID|FIRM/PRODUCER/NUMBER")]
+        id: MessageKey,
     },
     /// Verify a certificate offline; the exit status is 0 only if it is valid
     Verify {

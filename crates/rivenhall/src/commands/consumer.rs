@@ -2,17 +2,17 @@
 
 use std::iter::once;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Subcommand;
 use rivenhall_api::decode_cursor;
-use rivenhall_client::ConsumerStatus;
-use rivenhall_protocol::{Committee, NodeId};
+use rivenhall_client::{ConsumerStatus, SubscribeOptions};
+use rivenhall_protocol::{Committee, ConsumerName, Cursor, NodeId};
 use serde::Serialize;
 
 use crate::arguments::ProfileArgument;
 use crate::output::{collect_responses, format_table, print_line};
 
-/// Inspect named consumers
+/// Inspect named consumers, or commit for one
 #[derive(Subcommand)]
 pub(crate) enum Command {
     /// Show each consumer's cursor and lag on every node of the profile
@@ -26,6 +26,17 @@ pub(crate) enum Command {
         /// Print one JSON object per consumer and node instead of a table
         #[arg(long)]
         json: bool,
+    },
+    /// Let the nodes delete what a consumer has processed
+    ///
+    /// Returns once the cursor is durable on every reachable node. A cursor never moves back.
+    Commit {
+        #[command(flatten)]
+        profile: ProfileArgument,
+        /// A consumer that node.toml declares
+        name: ConsumerName,
+        /// The cursor of the last line that is processed
+        cursor: String,
     },
 }
 
@@ -63,7 +74,22 @@ impl ConsumerRow {
     }
 }
 
-pub(super) async fn run(Command::List { profile, json }: Command) -> Result<()> {
+pub(super) async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::List { profile, json } => list_consumers(profile, json).await,
+        Command::Commit { profile, name, cursor } => commit_cursor(profile, name, &cursor).await,
+    }
+}
+
+async fn commit_cursor(profile: ProfileArgument, name: ConsumerName, token: &str) -> Result<()> {
+    let (client, timeout) = (profile.connect_client().await?, SubscribeOptions::default().timeout);
+    let cursor = Cursor::from_token(token, client.committee())?;
+    let consumer = client.open_consumer(name, timeout).await?;
+    consumer.commit(&cursor)?;
+    consumer.flush(timeout).await.context("cannot commit the cursor")
+}
+
+async fn list_consumers(profile: ProfileArgument, json: bool) -> Result<()> {
     let client = profile.connect_client().await?;
     let mut rows = Vec::new();
     for (node, consumers) in collect_responses(client.list_consumers().await)? {

@@ -12,6 +12,7 @@ mod digest;
 mod evidence;
 mod governance;
 mod keygen;
+mod message;
 mod node;
 mod producer;
 mod publish;
@@ -19,6 +20,7 @@ mod retention;
 mod settle;
 mod status;
 mod subscribe;
+mod subscribe_exec;
 mod tls;
 
 use anyhow::Result;
@@ -39,6 +41,8 @@ pub(crate) enum Command {
     Node(node::Command),
     Publish(publish::Arguments),
     Subscribe(subscribe::Arguments),
+    #[command(subcommand)]
+    Message(message::Command),
     Status(status::Arguments),
     Digest(digest::Arguments),
     #[command(subcommand)]
@@ -73,6 +77,7 @@ impl Command {
             Self::Node(command) => node::run(command).await,
             Self::Publish(arguments) => publish::run(arguments).await.map_err(mark_incomplete),
             Self::Subscribe(arguments) => subscribe::run(arguments).await,
+            Self::Message(command) => message::run(command).await,
             Self::Settle(arguments) => settle::run(arguments).await,
             Self::Status(arguments) => status::run(arguments).await,
             Self::Digest(arguments) => digest::run(arguments).await,

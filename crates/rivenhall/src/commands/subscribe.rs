@@ -5,9 +5,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use clap::builder::NonEmptyStringValueParser;
 use clap::{Args, ValueEnum};
 use futures::future::OptionFuture;
-use rivenhall_client::{Client, Consumer, DeliveredMessage, Error, SubscribeOptions, Subscriber};
+use rivenhall_client::{
+    Client, Consumer, DeliveredMessage, Error, NodeTime, SubscribeOptions, Subscriber,
+};
 use rivenhall_node::register_stop_signals;
 use rivenhall_protocol::{
     ConsumerName, Cursor, Digest, MessageId, NodeId, Sequence, SubjectPattern,
@@ -16,16 +19,17 @@ use serde::Serialize;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::arguments::{ProfileArgument, parse_timeout};
+use super::subscribe_exec::CommandRunner;
+use crate::arguments::{ProfileArgument, parse_node_time, parse_timeout};
 use crate::exit_status;
 use crate::output::JsonLineWriter;
 use crate::output_sync::OutputKind;
 
 /// With `--consumer`, a killed process prints about this much of its output again.
-const COMMIT_INTERVAL: Duration = Duration::from_millis(200);
+pub(super) const COMMIT_INTERVAL: Duration = Duration::from_millis(200);
 
-/// How long a stop signal leaves for the reader of a pipe to take the last lines.
-const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a stop signal leaves for the reader of a pipe, or for `--exec`, to take the last lines.
+pub(super) const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Print delivered messages as JSON lines, each once and after its dependencies
 ///
@@ -45,9 +49,17 @@ pub(crate) struct Arguments {
     /// nodes keep every message until it is committed; node.toml must declare the name
     #[arg(long, value_name = "NAME")]
     consumer: Option<ConsumerName>,
-    /// Skip the messages that are already deleted, instead of failing
+    /// Where to start
     #[arg(long, value_name = "POSITION")]
     from: Option<StartPosition>,
+    /// Start at a time of the node's clock, such as 2027-01-10T09:30:00Z, or that long ago, such as
+    /// 15m. A consumer that has committed resumes instead
+    #[arg(long, value_name = "TIME|DURATION", value_parser = parse_node_time, conflicts_with = "cursor")]
+    since: Option<NodeTime>,
+    /// Instead of printing lines, pass each group of them to this shell command's standard input.
+    /// A group is committed once the command has exited with status 0; any other status is an error
+    #[arg(long = "exec", value_name = "COMMAND", value_parser = NonEmptyStringValueParser::new())]
+    command: Option<String>,
     /// Print only matching subjects: * matches one token, a final > one or more (repeatable)
     #[arg(long = "subject", value_name = "PATTERN")]
     subjects: Vec<SubjectPattern>,
@@ -61,11 +73,14 @@ pub(crate) struct Arguments {
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 enum StartPosition {
+    /// Skip the messages that are already deleted, instead of failing
     Earliest,
+    /// Skip the messages that are already delivered. A consumer that has committed resumes instead
+    Latest,
 }
 
 #[derive(Serialize)]
-struct MessageLine<'a> {
+pub(super) struct MessageLine<'a> {
     id: MessageId,
     sender: NodeId,
     sequence: Sequence,
@@ -85,7 +100,7 @@ struct MessageLine<'a> {
 }
 
 impl<'a> MessageLine<'a> {
-    fn new(message: &'a DeliveredMessage, cursor: String) -> Self {
+    pub(super) fn new(message: &'a DeliveredMessage, cursor: String) -> Self {
         let id = message.id();
         let payload = str::from_utf8(message.payload()).ok();
         Self {
@@ -110,6 +125,11 @@ impl<'a> MessageLine<'a> {
 }
 
 pub(super) async fn run(arguments: Arguments) -> Result<()> {
+    let is_from_latest = arguments.from == Some(StartPosition::Latest);
+    ensure!(
+        !is_from_latest || (arguments.cursor.is_none() && arguments.since.is_none()),
+        "--from latest conflicts with --cursor and --since; pass only one of them"
+    );
     let client = arguments.profile.connect_client().await?;
     let committee = client.committee();
     let parse_cursor = |token: String| Cursor::from_token(&token, committee);
@@ -125,32 +145,55 @@ pub(super) async fn run(arguments: Arguments) -> Result<()> {
         || options.idle_timeout.is_some()
         || arguments.message_count.is_some();
     let node_timeout = options.timeout;
-    let consumer = match arguments.consumer {
-        Some(name) => {
-            Some((OutputKind::from_stdout()?, client.open_consumer(name, node_timeout).await?))
-        }
-        None => None,
+    let is_committing_stdout = arguments.consumer.is_some() && arguments.command.is_none();
+    let output_kind = is_committing_stdout.then(OutputKind::from_stdout).transpose()?;
+    let consumer = arguments.consumer.map(|name| client.open_consumer(name, node_timeout));
+    let consumer = OptionFuture::from(consumer).await.transpose()?;
+    let committed =
+        consumer.as_ref().map(Consumer::get_cursor).filter(|it| *it != Cursor::default());
+    let cursor = match (cursor.or(committed), arguments.since) {
+        (Some(cursor), _) => cursor,
+        (None, Some(time)) => client.find_cursor(time, node_timeout).await?,
+        (None, None) if is_from_latest => client.get_current_cursor(node_timeout).await?,
+        (None, None) => Cursor::default(),
     };
-    let cursor =
-        cursor.or_else(|| consumer.as_ref().map(|(_, it)| it.get_cursor())).unwrap_or_default();
     let from_earliest = arguments.from == Some(StartPosition::Earliest);
     let subscriber = client.subscribe(SubscribeOptions { cursor, from_earliest, ..options })?;
 
-    // Without a consumer there is nothing to commit, so a signal ends the process as usual.
-    let mut stop_signal = consumer.is_some().then(watch_stop_signals).transpose()?;
-    let output = JsonLineWriter::new()?;
-    let mut printer = Printer { client, subscriber, consumer, output, commit_time: Instant::now() };
-    let message_count = arguments.message_count.unwrap_or(u64::MAX);
-    let is_stopped = tokio::select! {
-        result = printer.print_messages(message_count) => result.map(|()| false)?,
-        Some(_) = OptionFuture::from(stop_signal.as_mut().map(mpsc::Receiver::recv)) => {
-            // Lines that a stalled reader leaves in the pipe stay uncommitted.
-            timeout(STOP_TIMEOUT, printer.commit_output()).await.unwrap_or(Ok(()))?;
-            true
+    // With nothing to commit or to wait for, a signal ends the process as usual.
+    let has_shutdown = consumer.is_some() || arguments.command.is_some();
+    let mut stop_signal = has_shutdown.then(watch_stop_signals).transpose()?;
+    let stop = OptionFuture::from(stop_signal.as_mut().map(mpsc::Receiver::recv));
+    let (client, remaining_count) = (&client, arguments.message_count.unwrap_or(u64::MAX));
+    let is_stopped = if let Some(command) = &arguments.command {
+        let runner = CommandRunner {
+            command,
+            client,
+            subscriber,
+            consumer: consumer.as_ref(),
+            remaining_count,
+        };
+        let result = runner.run(stop).await;
+        if let (Err(_), Some(consumer)) = (&result, &consumer) {
+            // Otherwise the groups before the failure would be repeated too.
+            let _ = consumer.flush(STOP_TIMEOUT).await;
+        }
+        result?
+    } else {
+        let (consumer, output) = (output_kind.zip(consumer.as_ref()), JsonLineWriter::new()?);
+        let mut printer =
+            Printer { client, subscriber, consumer, output, commit_time: Instant::now() };
+        tokio::select! {
+            result = printer.print_messages(remaining_count) => result.map(|()| false)?,
+            Some(_) = stop => {
+                // Lines that a stalled reader leaves in the pipe stay uncommitted.
+                timeout(STOP_TIMEOUT, printer.commit_output()).await.unwrap_or(Ok(()))?;
+                true
+            }
         }
     };
     drop(stop_signal);
-    if let Some((_, consumer)) = printer.consumer {
+    if let Some(consumer) = consumer {
         consumer.flush(node_timeout).await.context("cannot commit the printed messages")?;
     }
     ensure!(!(is_stopped && is_bounded), "stopped by a signal before the last requested message");
@@ -172,16 +215,16 @@ fn watch_stop_signals() -> Result<mpsc::Receiver<()>> {
 }
 
 /// Whenever it waits, every message that `subscriber` has returned is in `output`.
-struct Printer {
-    client: Client,
+struct Printer<'a> {
+    client: &'a Client,
     subscriber: Subscriber,
-    consumer: Option<(OutputKind, Consumer)>,
+    consumer: Option<(OutputKind, &'a Consumer)>,
     output: JsonLineWriter,
     /// When the next commit is due.
     commit_time: Instant,
 }
 
-impl Printer {
+impl Printer<'_> {
     async fn print_messages(&mut self, message_count: u64) -> Result<()> {
         for _ in 0..message_count {
             // Timers and commits are handled once per response.
@@ -228,7 +271,7 @@ impl Printer {
     }
 }
 
-fn explain_error(error: Error) -> anyhow::Error {
+pub(super) fn explain_error(error: Error) -> anyhow::Error {
     match error {
         Error::Deleted(_) => anyhow!("{error}; pass --from earliest to skip what is deleted"),
         _ => error.into(),

@@ -1,9 +1,10 @@
-//! Named consumers: `subscribe --consumer`, `consumer list`, `cursor` and the reload at SIGHUP.
+//! Named consumers: `subscribe --consumer` and `--exec`, `consumer`, `cursor` and the reload at SIGHUP.
 
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -304,4 +305,72 @@ async fn bounded_consumer_that_is_stopped_early_commits_and_fails() {
     subscriber.send_signal(Signal::TERM);
     subscriber.wait_for_exit().await.expect_failure(FAILED, &["stopped by a signal"]);
     wait_for_lags(&cluster, &[0, 0]).await;
+}
+
+/// Arguments are split at whitespace, so `--exec ./sink` runs this script.
+fn write_sink(workspace: &Workspace, script: &str) {
+    workspace.write_file("sink", script);
+    std::fs::set_permissions(workspace.get_path("sink"), Permissions::from_mode(0o755)).unwrap();
+}
+
+#[tokio::test]
+async fn exec_commits_only_the_groups_for_which_the_command_succeeds() {
+    let cluster = start_with_consumer().await;
+    write_sink(&cluster, "cat > group; if test -e down; then exit 7; fi; cat group >> lines");
+    cluster.publish("firm-1", "--lines", "a\nb\n").await.expect_success();
+    let mut subscriber = cluster.spawn(&format!("{SUBSCRIBE} --exec ./sink"));
+    wait_until(async || cluster.get_path("lines").exists()).await;
+    wait_for_lags(&cluster, &[0, 0]).await;
+    cluster.write_file("down", "");
+    cluster.publish("firm-1", "--lines", "c\nd\ne\n").await.expect_success();
+    subscriber.wait_for_exit().await.expect_failure(FAILED, &["./sink", "7", "not committed"]);
+    wait_for_lags(&cluster, &[3, 3]).await;
+
+    std::fs::remove_file(cluster.get_path("down")).unwrap();
+    cluster.run(&format!("{SUBSCRIBE} --exec ./sink --count 2")).await.expect_success();
+    wait_for_lags(&cluster, &[1, 1]).await;
+    cluster.run(&format!("{SUBSCRIBE} --exec ./sink --idle-timeout 100ms")).await.expect_success();
+    wait_for_lags(&cluster, &[0, 0]).await;
+    let lines = cluster.read_file("lines");
+    let lines = Vec::from_iter(lines.lines().map(|line| serde_json::from_str(line).unwrap()));
+    assert_eq!(get_column(&lines, "payload"), ["a", "b", "c", "d", "e"]);
+}
+
+#[tokio::test]
+async fn exec_commits_past_filtered_messages_and_finishes_its_command_at_a_signal() {
+    let cluster = start_with_consumer().await;
+    write_sink(&cluster, "cat > group; until test -e done; do sleep 0.05; done");
+    let mut subscriber = cluster.spawn(&format!("{SUBSCRIBE} --exec ./sink --subject test"));
+    cluster.run("publish --profile firm-0/client.toml --subject other").await.expect_success();
+    for node in 0..2 {
+        cluster.wait_for_status(node, "delivered_count", 1).await;
+    }
+    wait_for_lags(&cluster, &[0, 0]).await;
+    assert!(!cluster.get_path("group").exists());
+
+    cluster.publish("firm-0", "", "a").await.expect_success();
+    wait_until(async || cluster.get_path("group").exists()).await;
+    wait_for_lags(&cluster, &[1, 1]).await;
+    subscriber.send_signal(Signal::TERM);
+    cluster.write_file("done", "");
+    subscriber.wait_for_exit().await.expect_success();
+    wait_for_lags(&cluster, &[0, 0]).await;
+}
+
+#[tokio::test]
+async fn commit_moves_a_declared_consumer_forward_only() {
+    let cluster = start_with_consumer().await;
+    cluster.publish("firm-1", "--lines", "a\nb\nc\n").await.expect_success();
+    let lines = cluster.read_messages(0, "", 3).await;
+    let commit = async |name: &str, cursor: &Value| {
+        let cursor = cursor.as_str().unwrap();
+        cluster.run(&format!("consumer commit --profile firm-0/client.toml {name} {cursor}")).await
+    };
+    for line in [&lines[1], &lines[0]] {
+        commit("ledger", &line["cursor"]).await.expect_success();
+        let cursors = get_column(&list_consumers(&cluster).await, "cursor");
+        assert_eq!(cursors, [lines[1]["cursor"].clone(), lines[1]["cursor"].clone()]);
+    }
+    commit("legder", &lines[2]["cursor"]).await.expect_failure(FAILED, &["legder"]);
+    commit("ledger", &"0:1".into()).await.expect_failure(FAILED, &["0:1", "malformed"]);
 }

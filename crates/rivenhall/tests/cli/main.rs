@@ -14,6 +14,7 @@ mod evidence;
 mod freshness;
 mod governance;
 mod host;
+mod lookups;
 mod monitoring;
 mod node;
 mod pkcs11;

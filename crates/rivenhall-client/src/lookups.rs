@@ -1,0 +1,135 @@
+//! Finds one message, its certificate, or the cursor at a time.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use rivenhall_api::proto::find_cursor_request::Time;
+use rivenhall_api::{GrpcClient, decode_cursor, decode_node_id, encode_message_key, proto};
+use rivenhall_protocol::{
+    CertificateVerifier, Cursor, InvalidInput, MessageCertificate, MessageKey, NodeId,
+};
+use tonic::{Response, Status};
+
+use crate::client::verify_certificate;
+use crate::consumer::retry_until_any_success;
+use crate::pool::Role;
+use crate::subscriber::decode_batch;
+use crate::{Client, DeliveredMessage, Error};
+
+/// A time of the clock of the node that answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NodeTime {
+    At(SystemTime),
+    Ago(Duration),
+}
+
+impl Client {
+    /// Returns a message from the first node that has delivered it. The client's later publishes
+    /// follow it. Each node that responds gets 48 s to read its archive.
+    pub async fn get_message(&self, key: impl Into<MessageKey>) -> Result<DeliveredMessage, Error> {
+        Ok(self.get_message_with_cursor(key).await?.0)
+    }
+
+    /// Like [`Self::get_message`], with the cursor that resumes a subscription after the message.
+    pub async fn get_message_with_cursor(
+        &self,
+        key: impl Into<MessageKey>,
+    ) -> Result<(DeliveredMessage, Cursor), Error> {
+        let key = &self.validate_key(key.into()).await?;
+        let request_message = |mut connection: GrpcClient| async move {
+            let (id, number) = encode_message_key(key);
+            connection.get_message(proto::GetMessageRequest { id, number }).await
+        };
+        let (node, response) = self.call_for_stored_data(request_message).await?;
+        let create_error = |cause| Error::new_invalid_response(node, cause);
+        let cursor = self.decode_node_cursor(node, &response.cursor).await?;
+        let message = decode_message(response.batch, key).map_err(create_error)?;
+        self.observed.extend([message.id()]);
+        Ok((message, cursor))
+    }
+
+    /// Returns a message's certificate, verified against the committee, from the first node that
+    /// has delivered the message. Each node that responds gets 48 s to read its archive.
+    pub async fn get_certificate(
+        &self,
+        key: impl Into<MessageKey>,
+    ) -> Result<MessageCertificate, Error> {
+        let key = &self.validate_key(key.into()).await?;
+        let request_certificate = |mut connection: GrpcClient| async move {
+            let (id, number) = encode_message_key(key);
+            connection.get_certificate(proto::GetCertificateRequest { id, number }).await
+        };
+        let (node, response) = self.call_for_stored_data(request_certificate).await?;
+        let verify = || async {
+            let verifier = &mut CertificateVerifier::new(self.committee());
+            verify_certificate(&response.certificate, key, verifier)
+        };
+        self.verify_with_history(verify)
+            .await
+            .map_err(|cause| Error::new_invalid_response(node, cause))
+    }
+
+    /// Returns the cursor after which a subscription gets everything that one node has delivered
+    /// from `time` on. It is valid on every node. Fails if none is reachable within `timeout`.
+    pub async fn find_cursor(&self, time: NodeTime, timeout: Duration) -> Result<Cursor, Error> {
+        let to_ms = |duration: Duration| duration.as_millis().try_into().unwrap_or(u64::MAX);
+        let time = Some(match time {
+            NodeTime::At(time) => Time::UnixMs(time.duration_since(UNIX_EPOCH).map_or(0, to_ms)),
+            NodeTime::Ago(age) => Time::AgeMs(to_ms(age)),
+        });
+        let request_cursor = |mut connection: GrpcClient| async move {
+            connection.find_cursor(proto::FindCursorRequest { time }).await
+        };
+        let call_nodes = || async { vec![self.call_for_stored_data(request_cursor).await] };
+        let (node, response) = retry_until_any_success(timeout, call_nodes).await?.remove(0);
+        self.decode_node_cursor(node, &response.cursor).await
+    }
+
+    /// Only a node can tell whether a firm has joined since the client's last epoch.
+    async fn validate_key(&self, key: MessageKey) -> Result<MessageKey, Error> {
+        if let MessageKey::Id(id) = key {
+            self.resolve_sender(Some(id.sender.0.into())).await;
+            key.validate(self.committee())?;
+        }
+        Ok(key)
+    }
+
+    async fn decode_node_cursor(
+        &self,
+        node: NodeId,
+        entries: &[proto::MessageId],
+    ) -> Result<Cursor, Error> {
+        self.resolve_sender(entries.iter().map(|id| id.sender).max()).await;
+        (decode_cursor(entries).and_then(|it| it.validate(self.committee()).map(|()| it)))
+            .map_err(|cause| Error::new_invalid_response(node, cause))
+    }
+
+    async fn call_for_stored_data<T, F: Future<Output = Result<Response<T>, Status>>>(
+        &self,
+        call: impl Fn(GrpcClient) -> F + Copy,
+    ) -> Result<(NodeId, T), Error> {
+        match self.call_any_node(Duration::MAX, call).await {
+            // A node sends only PING responses while it searches its archive. The error of a node
+            // that lacks the message takes precedence over that timeout.
+            Err(Error::Unavailable(_) | Error::NotFound(_)) => {
+                let mut selector = self.create_selector(Role::Subscriber, None)?;
+                let response = selector.call_with_max_timeout(&call).await?;
+                Ok((selector.endpoint().node, response))
+            }
+            result => result,
+        }
+    }
+}
+
+fn decode_message(
+    batch: Option<proto::DeliveredBatch>,
+    key: &MessageKey,
+) -> Result<DeliveredMessage, InvalidInput> {
+    let (batch, mut messages) = (batch.unwrap_or_default(), Vec::new());
+    let sender = decode_node_id(batch.sender)?;
+    decode_batch(batch, sender, &mut messages)?;
+    let is_requested = |it: &DeliveredMessage| {
+        key.matches(it.id(), (it.firm(), it.producer(), it.producer_sequence()))
+    };
+    (messages.into_iter().find(is_requested))
+        .ok_or_else(|| InvalidInput::new("message", key, "the response does not contain it"))
+}
