@@ -1,14 +1,20 @@
 //! Changes of the committee: how a client follows them, and an operator's calls.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rivenhall_api::{GrpcClient, proto};
-use rivenhall_protocol::{Ballot, Committee, GovernanceError, GovernanceReport};
+use rivenhall_protocol::{Ballot, Committee, GovernanceError, GovernanceReport, NodeId};
 use tokio::time::Duration;
+use tokio::time::{Instant, sleep};
 
 use crate::{Client, Error};
+
+/// Above a sibling's longest backoff at 64 nodes (O5).
+const CLOSING_TIMEOUT: Duration = Duration::from_secs(20);
+const CLOSING_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Client {
     /// Returns the report of the first node that responds, and the committee that it concerns.
@@ -18,6 +24,22 @@ impl Client {
             |mut connection: GrpcClient| async move { connection.get_governance(request).await };
         let (node, response) = self.call_any_node(Duration::MAX, call).await?;
         self.verify_report(&response).map_err(|cause| Error::new_invalid_response(node, cause))
+    }
+
+    /// Like [`Self::get_governance`], once siblings have closed the removed `chains`, so that the report's
+    /// tips are their ends. If no sibling is running, that is after a timeout.
+    pub async fn get_governance_for_seals(
+        &self,
+        chains: &BTreeSet<NodeId>,
+    ) -> Result<(GovernanceReport, Arc<Committee>), Error> {
+        let deadline = Instant::now() + CLOSING_TIMEOUT;
+        loop {
+            let (report, committee) = self.get_governance().await?;
+            if report.closing_chains.is_disjoint(chains) || Instant::now() >= deadline {
+                return Ok((report, committee));
+            }
+            sleep(CLOSING_POLL_INTERVAL).await;
+        }
     }
 
     /// M14: fetches and verifies the changes of the committee. Any node may lag, so it asks all, until one

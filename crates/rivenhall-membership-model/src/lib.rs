@@ -7,6 +7,7 @@ mod committee;
 mod handovers;
 mod joining;
 mod reports;
+mod retirement;
 mod seals;
 mod search;
 mod succession;
@@ -25,6 +26,7 @@ pub fn list_checks() -> impl Iterator<Item = Check> {
         handovers::list_checks(),
         tokens::list_checks(),
         joining::list_checks(),
+        retirement::list_checks(),
     ];
     models.into_iter().flatten()
 }

@@ -46,3 +46,8 @@ fn joiner_starts_settled_only_if_it_has_signed_nothing() {
 fn reports_of_several_epochs_confirm_only_what_later_voters_have() {
     run_quick_checks("reports");
 }
+
+#[test]
+fn keys_of_a_retired_epoch_deliver_nothing() {
+    run_quick_checks("retirement");
+}

@@ -55,6 +55,12 @@ pub enum NodeError {
          install one that does, and start the node on the same data directory"
     )]
     ProtocolVersion(u32),
+    #[error(
+        "before it learned of the retirement, the node recorded a removed key's statement about the \
+         chain of node {0}, which its peers refuse; get the file from `rivenhall committee fetch`, and \
+         follow \"Lost disk\" in the runbook"
+    )]
+    RevokedStatement(rivenhall_protocol::NodeId),
     #[error("{}", Phase::Halted)]
     Halted,
     #[error("the node's {0} task panicked, which is a defect; report it with the log")]

@@ -51,6 +51,7 @@ pub use types::consumer::{
 pub use types::counters::{Counter, Counters};
 pub use types::cursor::Cursor;
 pub use types::damage::{BatchId, DamageStatus, Patch, Refetched};
+pub use types::endorsement::{Endorsement, EndorsementRequest};
 pub use types::equivocation_proof::{EquivocationProof, EvidenceError};
 pub use types::error::{InvalidInput, PeerFault};
 pub use types::expiry_clock::ExpiryClock;

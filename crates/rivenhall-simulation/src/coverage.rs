@@ -68,6 +68,8 @@ const OBSERVED_COUNTERS: &[&str] = &[
     "M6: epoch entered during a recovery",
     "M6: epoch entered with an uncovered fork",
     "M7: node removed",
+    "M8: endorsement requested",
+    "M8: epochs retired",
     "M9: chain sealed",
     "M10: recovery skips an epoch",
     "M11: learner promoted",

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::RngExt;
-use rivenhall_protocol::{Cursor, LogIndex, NodeId, Output, Record, Replica};
+use rivenhall_protocol::{Cursor, LogIndex, NodeId, Output, Query, Record, Replica};
 use rivenhall_storage::{
     CommitSchedule, Maintainer, PendingSync, StorageError, StoreReader, StoreWriter,
 };
@@ -183,6 +183,8 @@ fn route_output(world: &mut World, id: ProcessId, output: Output) {
         Output::Committed(_) => {}
         Output::Maintain(request) => maintenance::schedule_step(world, id, *request),
         Output::Query(query) => {
+            let is_endorsement = matches!(query, Query::FindHeader(..));
+            world.coverage.add_events("M8: endorsement requested", is_endorsement.into());
             let delay = world.random.draw_duration(50 * MICROSECOND..=100 * MILLISECOND);
             world.schedule_task(id, delay, move |world| {
                 let reader = world.get_process(id).reader.clone();

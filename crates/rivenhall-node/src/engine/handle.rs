@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rivenhall_protocol::{
-    Ballot, Committee, DisseminationStatus, Evidence, GovernanceReport, MemberDiagnosis, NodeId,
-    ProducerName, ProducerProgress, RefusalReason, Replica, SessionEvent, SessionId, Staleness,
-    Status, Submission,
+    Ballot, Committee, DisseminationStatus, Endorsement, EndorsementRequest, Evidence,
+    GovernanceReport, MemberDiagnosis, NodeId, ProducerName, ProducerProgress, RefusalReason,
+    Replica, SessionEvent, SessionId, Signed, Staleness, Status, Submission,
 };
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::Instant;
@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use super::consumers::ConsumerRequest;
 use crate::metrics::Metrics;
 
-const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The clients' quotas bound this queue before it is full. Otherwise each request of a waiting stream
 /// would take a turn of its own, and a backlog would lower the throughput.
@@ -100,6 +100,7 @@ pub(super) enum Request {
     },
     Overflow(SessionId, ProducerName, u64),
     Probe,
+    Endorsements(EndorsementRequest, oneshot::Sender<Option<Vec<Signed<Endorsement>>>>),
     Drain,
     Inspect(Box<dyn FnOnce(&Replica) + Send>),
     Consumer(ConsumerRequest),
@@ -203,11 +204,24 @@ impl EngineHandle {
         self.requests.send(Request::Probe).await.map_err(|_| EngineStopped)
     }
 
+    /// M14: asks the voters for their endorsements, and waits for `f+1`. The caller must set a timeout.
+    pub(crate) async fn collect_endorsements(
+        &self,
+        request: EndorsementRequest,
+    ) -> Result<Vec<Signed<Endorsement>>, EngineStopped> {
+        loop {
+            match self.call_engine(|reply| Request::Endorsements(request, reply)).await? {
+                Some(endorsements) => return Ok(endorsements),
+                None => tokio::time::sleep(POLL_INTERVAL).await,
+            }
+        }
+    }
+
     /// O3: transfers this node's tokens to a sibling, and waits until that is delivered.
     pub(crate) async fn transfer_tokens(&self) -> Result<(), EngineStopped> {
         self.requests.send(Request::Drain).await.map_err(|_| EngineStopped)?;
         while self.inspect_replica(Replica::is_draining).await? {
-            tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
         Ok(())
     }

@@ -172,7 +172,9 @@ impl Engine {
         self.log.start_commit(&mut self.replica);
         let passed_seal = self.replica.durable_state().find_passed_seal();
         let version = self.replica.find_unsupported_version().map(NodeError::ProtocolVersion);
+        let revoked = self.replica.durable_state().find_revoked_statement();
         let error = version.or(passed_seal.map(NodeError::PassedSeal));
+        let error = error.or(revoked.map(NodeError::RevokedStatement));
         self.supervisor.report_failure(error.unwrap_or(NodeError::Halted));
     }
 
@@ -256,6 +258,10 @@ impl Engine {
             }
             Request::Consumer(request) => self.commits.handle_request(request, &mut self.replica),
             Request::Drain => self.replica.start_drain(),
+            Request::Endorsements(request, reply) => {
+                _ = reply
+                    .send(self.replica.poll_endorsements(self.clock_origin.elapsed(), request));
+            }
             Request::Probe => self.replica.request_probe(),
             Request::Inspect(inspect) => inspect(&self.replica),
         }

@@ -6,6 +6,7 @@ use rivenhall_api::proto::{self, Method, find_cursor_request::Time};
 use rivenhall_api::{decode_message_key, encode_cursor};
 use rivenhall_protocol::{MessageId, MessageKey, Requirement, Sequence};
 use rivenhall_storage::{FoundMessage, StorageError, StoreReader};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
@@ -20,6 +21,8 @@ use super::service::{NodeService, reject_input};
 /// Longer than an idle node's maintenance interval, and shorter than a client's call timeout.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Voters may have to search their archives.
+const ENDORSEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) async fn serve_lookup(
     method: Method,
@@ -96,7 +99,7 @@ impl Lookup<'_> {
         let key = decode_message_key(request.id, request.number).map_err(reject_input)?;
         let id = self.resolve_id(&key).await?;
         self.wait_for_confirmation(id).await?;
-        let (certificate, _permit) =
+        let (mut certificate, _permit) =
             self.load_delivered(id, move |store| store.to_lookup().get_certificate(id)).await?;
         check_key(
             &key,
@@ -105,6 +108,12 @@ impl Lookup<'_> {
         )?;
         let own_firm = self.service.committee.firm_name(self.service.node);
         self.caller.check_certificate(&certificate, own_firm)?;
+        // Without endorsements, it is still of use with an earlier history.
+        if let Some(request) = certificate.create_endorsement_request(&self.service.committee) {
+            let endorsements = self.service.engine.collect_endorsements(request);
+            let endorsements = timeout(ENDORSEMENT_TIMEOUT, endorsements).await;
+            certificate.endorsements = endorsements.unwrap_or(Ok(Vec::new()))?;
+        }
         let response = proto::GetCertificateResponse {
             certificate: certificate.encode().into(),
             certificate_json: serde_json::to_string(&certificate)

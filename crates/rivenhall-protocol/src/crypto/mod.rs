@@ -29,6 +29,7 @@ impl Domain {
     pub(crate) const CHUNK: Self = Self::new("rivenhall/1/chunk");
     pub(crate) const COMMITTEE: Self = Self::new("rivenhall/1/committee");
     pub(crate) const CURSOR: Self = Self::new("rivenhall/1/cursor");
+    pub(crate) const ENDORSEMENT: Self = Self::new("rivenhall/1/endorsement");
     pub(crate) const FINGERPRINT: Self = Self::new("rivenhall/1/fingerprint");
     pub(crate) const HEADER: Self = Self::new("rivenhall/1/header");
     pub(crate) const MERKLE_NODE: Self = Self::new("rivenhall/1/merkle-node");

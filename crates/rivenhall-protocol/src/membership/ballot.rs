@@ -60,7 +60,7 @@ impl Proposal {
         let is_awaited = |node: &NodeId| {
             self.change.as_ref().is_some_and(|change| {
                 change.promoted_nodes.contains(node)
-                    || (!change.seals.is_empty() && committee.is_voter(*node))
+                    || (change.awaits_all_voters() && committee.is_voter(*node))
             })
         };
         let is_allowed = self.absent_voters.len() <= committee.max_faulty()

@@ -35,6 +35,8 @@ pub struct Change {
     pub promoted_nodes: BTreeSet<NodeId>,
     pub removed_nodes: BTreeSet<NodeId>,
     pub seals: Vec<Seal>,
+    /// M8: retires every epoch before the one that this change ends.
+    pub retires_earlier_epochs: bool,
     /// M15: above that of the current epoch.
     pub protocol_version: Option<u32>,
 }
@@ -77,6 +79,11 @@ impl Change {
     /// M2: node keys can approve nothing else.
     pub(super) fn changes_only_keys(&self) -> bool {
         *self == Self { governance_keys: self.governance_keys.clone(), ..Self::default() }
+    }
+
+    /// M8, M9
+    pub fn awaits_all_voters(&self) -> bool {
+        !self.seals.is_empty() || self.retires_earlier_epochs
     }
 
     /// Whether `node` is a voter once this change applies to `committee`.
@@ -128,9 +135,22 @@ impl Change {
             let current = committee.protocol_version();
             ensure(actual > current, GovernanceError::ProtocolVersion { actual, current })?;
         }
+        self.validate_retirement(committee)?;
         self.validate_additions(committee)?;
         self.validate_roles(committee)?;
         Ok(self.validate_seals(committee)?)
+    }
+
+    /// M8: the voters that were ready must remain to endorse, and each removed chain needs its end.
+    fn validate_retirement(&self, committee: &Committee) -> Result<(), MembershipError> {
+        if !self.retires_earlier_epochs {
+            return Ok(());
+        }
+        let is_alone = *self == Self { retires_earlier_epochs: true, ..Self::default() };
+        ensure(is_alone && committee.epoch() > 0, MembershipError::Retirement)?;
+        let is_open =
+            |&node: &NodeId| committee.is_removed(node) && committee.get_seal(node).is_none();
+        committee.node_ids().find(is_open).map_or(Ok(()), |it| Err(MembershipError::Unsealed(it)))
     }
 
     /// M1: no ID, key or firm name is ever reused.

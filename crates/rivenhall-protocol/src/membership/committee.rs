@@ -80,6 +80,8 @@ pub struct Committee {
     /// M2: by firm. The committee of an earlier release has none.
     governance_keys: BTreeMap<String, PublicKey>,
     protocol_version: u32,
+    /// M8
+    first_unretired_epoch: u64,
     epoch: u64,
     digest: Digest,
     genesis_digest: Digest,
@@ -152,6 +154,7 @@ impl Committee {
             limits,
             governance_keys: BTreeMap::new(),
             protocol_version: Self::FIRST_PROTOCOL_VERSION,
+            first_unretired_epoch: 0,
             epoch: 0,
             digest,
             genesis_digest: digest,
@@ -234,6 +237,9 @@ impl Committee {
             change.added_firms.iter().map(|(name, firm)| (name.clone(), firm.governance_key));
         successor.governance_keys.extend(firm_keys);
         successor.change_members(change);
+        if change.retires_earlier_epochs {
+            successor.first_unretired_epoch = self.epoch;
+        }
         if !successor.voter_ids().eq(self.voter_ids()) {
             successor.first_voter_epoch = successor.epoch;
         }
@@ -313,6 +319,27 @@ impl Committee {
     pub fn get_initial_governance_key(&self, firm: &str) -> Option<PublicKey> {
         let admission = self.iter_committees().filter(|it| it.firms.contains_key(firm)).last()?;
         admission.governance_keys.get(firm).copied()
+    }
+
+    pub fn first_unretired_epoch(&self) -> u64 {
+        self.first_unretired_epoch
+    }
+
+    /// M8: whether nodes no longer rely on the keys of `epoch`.
+    pub fn is_retired(&self, epoch: u64) -> bool {
+        epoch < self.first_unretired_epoch
+    }
+
+    /// M14: whether more than `f` of the voters of `epoch` have been removed since.
+    pub fn has_lost_voters(&self, epoch: u64) -> bool {
+        self.get_committee(epoch).is_some_and(|earlier| {
+            earlier.voter_ids().filter(|&node| self.is_removed(node)).count() > earlier.max_faulty()
+        })
+    }
+
+    /// M14: whether auditors need endorsements for a certificate of `epoch`.
+    pub fn is_stale(&self, epoch: u64) -> bool {
+        self.is_retired(epoch) && self.has_lost_voters(epoch)
     }
 
     /// M15: selects the formats of this epoch's frames and records.

@@ -126,7 +126,13 @@ pub enum MembershipError {
         "the seal of node {0} needs a voter of its firm as the heir; promote that firm's learner first or in the same proposal"
     )]
     Heir(NodeId),
-    #[error("--absent can name at most {0} nodes: promoted learners, or voters if there is a seal")]
+    #[error("--retire needs an earlier epoch, and cannot be combined with another change")]
+    Retirement,
+    #[error("--retire needs the seal of every removed node; first propose --seal {0}")]
+    Unsealed(NodeId),
+    #[error(
+        "--absent can name at most {0} nodes: promoted learners, or voters if there is a seal or --retire"
+    )]
     AbsentVoters(usize),
     #[error(
         "the node holds shards for an absent member, and those tolerate the removal of {max_count} other \

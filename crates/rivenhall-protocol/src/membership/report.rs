@@ -28,6 +28,10 @@ pub struct GovernanceReport {
     pub acceptors: Vec<NodeId>,
     /// M3, M9: the nodes that keep this one from accepting the approved change.
     pub awaited_nodes: BTreeSet<NodeId>,
+    /// M8: the chains that keep this node from being ready for the approved retirement.
+    pub retirement_blockers: Vec<NodeId>,
+    /// O7: the removed chains that a sibling has yet to close, which would void a seal at the delivered tip.
+    pub closing_chains: BTreeSet<NodeId>,
     /// M13: the members for which this node holds shards.
     pub shard_awaiting_nodes: Vec<NodeId>,
     /// By chain. A seal ends its chain there.

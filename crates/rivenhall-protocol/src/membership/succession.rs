@@ -17,7 +17,8 @@ pub struct Vote {
     pub attempt: u32,
     /// The signer's last acceptance. It is only a report if its attempt is lower.
     pub acceptance: Option<Acceptance>,
-    /// M9: the attempt of an approved change whose seals the signer's deliveries do not pass.
+    /// M9: the attempt of an approved change whose seals the signer's deliveries do not pass. M8: or of an
+    /// approved retirement for which the signer is ready.
     pub sealing_attempt: Option<u32>,
 }
 

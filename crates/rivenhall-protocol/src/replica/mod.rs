@@ -36,7 +36,7 @@ use self::broadcast::postponement::Postponement;
 use self::broadcast::tally::Tally;
 pub use self::diagnosis::{Blocker, MemberDiagnosis, ProducerProgress, format_nodes};
 use self::dissemination::Disseminator;
-use self::epochs::Gossip;
+use self::epochs::{Endorser, Gossip};
 use self::freshness::FreshnessTracker;
 pub use self::freshness::{Freshness, Staleness};
 use self::outbox::Outbox;
@@ -51,6 +51,7 @@ use self::takeover::{Demand, Takeovers};
 use self::timing::TimingConfig;
 use self::view::View;
 use crate::crypto::SigningKey;
+use crate::crypto::signed::Signed;
 use crate::membership::ballot::VerifiedBallot;
 use crate::membership::committee::Committee;
 use crate::membership::error::GovernanceError;
@@ -61,6 +62,7 @@ use crate::types::batch::VerifiedBatch;
 use crate::types::chain_vector::Position;
 use crate::types::consumer::{CommitId, ConsumerError, ConsumerName, ConsumerState};
 use crate::types::cursor::Cursor;
+use crate::types::endorsement::{Endorsement, EndorsementRequest};
 use crate::types::error::InvalidInput;
 use crate::types::expiry_clock::ExpiryClock;
 use crate::types::header::Header;
@@ -73,6 +75,7 @@ use crate::types::range::RangeResponse;
 use crate::types::submission::Submission;
 use crate::types::traffic::{TrafficCounters, TrafficKind};
 use crate::wire::PeerMessage;
+use crate::wire::governance_message::GovernanceMessage;
 use crate::wire::recovery_message::RecoveryMessage;
 use crate::wire::snapshot_message::SnapshotMessage;
 
@@ -116,6 +119,7 @@ pub struct Replica {
     retention: Retention,
     freshness: FreshnessTracker,
     gossip: Gossip,
+    endorser: Endorser,
     traffic: TrafficCounters,
     /// The latest and the entered epoch that the components know.
     followed_epochs: Option<(u64, u64)>,
@@ -153,6 +157,7 @@ impl Replica {
             retention: Retention::default(),
             freshness: FreshnessTracker::new(nonce),
             gossip: Gossip::default(),
+            endorser: Endorser::default(),
             traffic: TrafficCounters::default(),
             followed_epochs: None,
             timeout: None,
@@ -231,6 +236,14 @@ impl Replica {
 
     /// `peer` is the authenticated end of the connection, not necessarily the message's signer.
     pub fn handle_message(&mut self, now: Duration, peer: NodeId, message: PeerMessage) {
+        let Self { endorser, state, outbox, .. } = self;
+        if let Some(message) = endorser.admit_message(now, peer, message, state, outbox) {
+            self.handle_admitted_message(now, peer, message);
+        }
+    }
+
+    /// M8: any certificate in `message` is endorsed, or needs no endorsements.
+    fn handle_admitted_message(&mut self, now: Duration, peer: NodeId, message: PeerMessage) {
         let (state, outbox) = (&mut self.state, &mut self.outbox);
         if recovery::is_lost_statement(&message, state) {
             self.recovery.handle_lost_statement(state, outbox);
@@ -271,6 +284,7 @@ impl Replica {
             PeerMessage::Batch(batch)
                 if state.has_every_batch(batch.header().sender)
                     && !batch.header().is_handover() => {}
+            PeerMessage::Batch(batch) if state.is_opening_revoked(&batch) => {}
             PeerMessage::Batch(batch) => {
                 self.recovery.handle_batch(&batch);
                 self.batcher.handle_peer_batch(now, &batch, state);
@@ -311,6 +325,15 @@ impl Replica {
                 self.retention.shares.handle_notice(now, peer, is_exceeded);
             }
             PeerMessage::Governance(message) => {
+                match &*message {
+                    &GovernanceMessage::EndorsementRequest(request) => {
+                        self.endorser.handle_request(peer, request, state, outbox);
+                    }
+                    GovernanceMessage::Endorsement(endorsement) => {
+                        self.endorser.insert_endorsement(endorsement, state.committee());
+                    }
+                    _ => {}
+                }
                 self.gossip.handle_message(now, peer, &message, &self.tally, state, outbox);
                 self.follow_committee();
             }
@@ -461,6 +484,15 @@ impl Replica {
                 self.intake = Intake::new(self.state.committee());
                 self.disseminator.activate();
             }
+            Answer::FindHeader { requester, is_delivered } => {
+                self.endorser.handle_answer(
+                    requester,
+                    is_delivered,
+                    &self.key,
+                    &self.state,
+                    outbox,
+                );
+            }
             Answer::Rebuild(outcome) => {
                 outcome.liars.iter().for_each(|&liar| self.handle_fault(liar, "shard"));
                 self.disseminator.handle_rebuild_outcome(now, outcome, &mut self.outbox);
@@ -599,6 +631,19 @@ impl Replica {
         Ok(())
     }
 
+    /// M14: the endorsements of `f+1` voters, once they have arrived. Until then, each call may ask for them.
+    pub fn poll_endorsements(
+        &mut self,
+        now: Duration,
+        request: EndorsementRequest,
+    ) -> Option<Vec<Signed<Endorsement>>> {
+        let Self { endorser, state, outbox, .. } = self;
+        endorser.get_endorsements(request.header_digest, state.committee()).or_else(|| {
+            endorser.request_endorsements(now, request, state, outbox);
+            None
+        })
+    }
+
     /// Does the work that the inputs and the time allow. Call it after each group of inputs, and
     /// at [`Self::poll_timeout`].
     pub fn advance(&mut self, now: Duration) {
@@ -611,6 +656,9 @@ impl Replica {
         self.timeout = Some(now + IDLE_TIMEOUT);
         if self.recovery.is_halted() {
             return;
+        }
+        for (peer, message) in self.endorser.take_endorsed(now, self.state.committee()) {
+            self.handle_admitted_message(now, peer, message);
         }
         retention::shares::follow_quorums(&self.tally, &self.state, &mut self.outbox);
         self.deliver_batches(now);
@@ -751,7 +799,7 @@ impl Replica {
                 && let Some(message) =
                     self.disseminator.ranges.find_next_message(chain, &self.state, &mut self.outbox)
             {
-                self.handle_message(now, chain, message);
+                self.handle_admitted_message(now, chain, message);
                 has_space = None;
             }
         }

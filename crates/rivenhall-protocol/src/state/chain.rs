@@ -339,6 +339,12 @@ impl Chain {
             && certified.is_none_or(|certified| certified.digest == header.digest())
     }
 
+    /// Whether `header` is certified and not yet delivered.
+    pub(super) fn is_certified(&self, header: &Header) -> bool {
+        let certified = self.get_queue_index(header.height).and_then(|it| self.certified.get(it));
+        certified.is_some_and(|it| it.digest == header.digest())
+    }
+
     /// B7: compares `header` with the signed headers that this chain still has in memory.
     pub(crate) fn find_equivocation(&self, header: &SignedHeader) -> Option<Evidence> {
         let pending = self.get_pending(header.height).into_iter().chain(self.pending_openings());

@@ -15,6 +15,7 @@ pub(crate) mod producers;
 pub(crate) mod record;
 mod recovery;
 mod release;
+mod retirement;
 mod rules;
 mod settlement;
 mod writers;
@@ -328,7 +329,8 @@ impl DurableState {
 
     /// The highest height that `certificate` certifies and this node has space for.
     pub(crate) fn get_last_certifiable_height(&self, certificate: &VerifiedCertificate) -> Height {
-        certificate.certified_height().min(self.get_max_pending_height(certificate.chain()))
+        let height = certificate.get_trusted_height(&self.committee);
+        height.min(self.get_max_pending_height(certificate.chain()))
     }
 
     /// The records that this state refers to.

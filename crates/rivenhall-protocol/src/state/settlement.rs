@@ -83,10 +83,11 @@ impl DurableState {
     }
 
     pub(crate) fn get_signer_status(&self) -> SignerStatus {
-        SignerStatus {
-            unsettled_chains: self.list_unsettled_chains().collect(),
-            lag_ms: 0,
-            vote: self.governance.get_vote(),
+        let mut vote = self.governance.get_vote();
+        // M8
+        if self.is_retirement_approved() && self.list_retirement_blockers().next().is_none() {
+            vote.sealing_attempt = self.governance.get_approved_attempt();
         }
+        SignerStatus { unsettled_chains: self.list_unsettled_chains().collect(), lag_ms: 0, vote }
     }
 }

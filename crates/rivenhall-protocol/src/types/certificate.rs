@@ -48,6 +48,16 @@ impl Certificate {
         self.acks.first().map_or(Ok(latest), |it| latest.resolve_epoch(it.statement.epoch))
     }
 
+    /// M8: the header whose endorsements must replace the acks, if those are of a retired epoch. It is the
+    /// first that ends a range, because a voter may have no other (G2), or else the last that can be delivered.
+    pub(crate) fn find_header_to_endorse(&self, latest: &Committee) -> Option<&Header> {
+        self.acks.first().filter(|ack| latest.is_retired(ack.statement.epoch))?;
+        let first = self.headers.first()?;
+        let end = latest.get_seal(first.sender).map(|seal| seal.end.height);
+        let height = self.acks.iter().map(|ack| ack.tip.height).chain(end).min()?;
+        self.headers.iter().find(|header| header.range.is_last || header.height >= height)
+    }
+
     /// The limit counts headers from the end of the first range on, so that every certificate can
     /// be extended down to the start of its range.
     pub fn is_within_limit(&self, committee: &Committee) -> bool {
@@ -138,6 +148,11 @@ impl VerifiedCertificate {
     /// The highest height that every ack covers.
     pub fn certified_height(&self) -> Height {
         self.acks.iter().map(|ack| ack.tip.height).min().unwrap_or_default()
+    }
+
+    /// M8: the certified height, except that endorsements cover only the ancestors of their header.
+    pub(crate) fn get_trusted_height(&self, latest: &Committee) -> Height {
+        self.find_header_to_endorse(latest).map_or(self.certified_height(), |header| header.height)
     }
 
     pub fn into_inner(self) -> Certificate {

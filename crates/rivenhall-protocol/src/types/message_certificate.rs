@@ -4,18 +4,21 @@ use serde::{Deserialize, Serialize};
 
 use crate::crypto::Digest;
 use crate::crypto::merkle;
+use crate::crypto::signed::Signed;
 use crate::membership::committee::Committee;
 use crate::types::batch::{VerifiedBatch, hash_leaf};
 use crate::types::certificate::{Certificate, VerifiedCertificate};
+use crate::types::endorsement::{Endorsement, EndorsementRequest, verify_endorsements};
 use crate::types::error::{PeerFault, ensure};
 use crate::types::ids::{MessageId, Sequence};
 use crate::types::message::{Message, hash_payload};
 use crate::types::message_headers::Headers;
 use crate::types::names::Requirement;
-use crate::wire::codec;
+use crate::wire::codec::{self, deserialize_trailer};
 
 /// Version 1 has the same fields, and only legacy acks.
 const FORMAT_VERSION: u32 = 2;
+const ENDORSEMENTS_TAG: u8 = 0;
 
 /// Proves that a quorum certified one message. It holds the payload's digest instead of the
 /// payload, and only salted hashes of the other messages of the batch.
@@ -36,9 +39,16 @@ pub struct MessageCertificate {
     /// From the message's leaf to the body digest of the first header in `batch`.
     pub path: Vec<Digest>,
     pub batch: Certificate,
-    /// It is the last field, so that a certificate without any can omit it.
+    /// It is the last encoded field, so that a certificate without any can omit it.
     #[serde(default, skip_serializing_if = "Headers::is_empty")]
     pub headers: Headers,
+    /// M14: of the first header in `batch`, if its epoch was stale when a node issued this.
+    #[serde(
+        default,
+        skip_serializing_if = "Vec::is_empty",
+        deserialize_with = "deserialize_trailer"
+    )]
+    pub endorsements: Vec<Signed<Endorsement>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,6 +59,12 @@ pub enum CertificateError {
     Committee { actual: Digest, expected: Digest },
     #[error("the payload has digest {actual}, but the certified payload has digest {expected}")]
     Payload { actual: Digest, expected: Digest },
+    #[error(
+        "its signatures are of epoch {0}, which the firms have retired and of whose voters more than f have been \
+         removed, so their keys may have forged it; `rivenhall certificate get` adds endorsements while \
+         f+1 voters have the message, and a file from before the retirement verifies with the history of that time"
+    )]
+    Stale(u64),
     #[error(transparent)]
     Invalid(#[from] PeerFault),
 }
@@ -85,12 +101,25 @@ impl MessageCertificate {
             path: tree.get_path(index),
             batch: certificate.clone(),
             headers: message.headers.into_owned(),
+            endorsements: Vec::new(),
         })
     }
 
-    /// Checks every field against the signatures of a quorum of `committee`.
+    /// Checks every field against the signatures of a quorum of `committee` or of a predecessor. If that
+    /// is stale (M14), later voters must have endorsed the batch.
     pub fn verify(&self, committee: &Committee) -> Result<(), CertificateError> {
-        CertificateVerifier::new(committee).verify_message(self)
+        CertificateVerifier::new(committee).verify_message(self)?;
+        let epoch = match &self.endorsements[..] {
+            [] => self.get_committee(committee)?.epoch(),
+            endorsements => verify_endorsements(endorsements, &self.batch.headers[0], committee)?,
+        };
+        ensure(!committee.is_stale(epoch), CertificateError::Stale(epoch))
+    }
+
+    /// M14: what to ask the voters for, if an auditor with the history of `latest` needs their endorsements.
+    pub fn create_endorsement_request(&self, latest: &Committee) -> Option<EndorsementRequest> {
+        let is_stale = latest.is_stale(self.get_committee(latest).ok()?.epoch());
+        self.batch.headers.first().filter(|_| is_stale).map(EndorsementRequest::from)
     }
 
     /// The committee that has certified the message: `latest` or one of its predecessors.
@@ -131,16 +160,26 @@ impl MessageCertificate {
         check(root == Some(header.body_digest), "the batch does not hold this message under id")
     }
 
+    /// Any endorsements come first, after a byte that no `format_version` starts with.
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode(self)
+        if self.endorsements.is_empty() {
+            return codec::encode(self);
+        }
+        let plain = Self { endorsements: Vec::new(), ..self.clone() };
+        codec::encode(&(ENDORSEMENTS_TAG, &self.endorsements, plain))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, CertificateError> {
-        Ok(codec::decode(bytes)?)
+        let Some(bytes) = bytes.strip_prefix(&[ENDORSEMENTS_TAG]) else {
+            return Ok(codec::decode(bytes)?);
+        };
+        let (endorsements, plain) = codec::decode(bytes)?;
+        Ok(Self { endorsements, ..plain })
     }
 }
 
-/// Verifies a stream of certificates. Adjacent ones of one batch share its signature checks.
+/// Verifies a stream of certificates. Adjacent ones of one batch share its signature checks. It
+/// accepts a stale one, which the answer to an old retry may be.
 pub struct CertificateVerifier<'a> {
     committee: &'a Committee,
     last_batch: Option<VerifiedCertificate>,

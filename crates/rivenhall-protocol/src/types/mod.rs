@@ -10,6 +10,7 @@ pub(crate) mod consumer;
 pub(crate) mod counters;
 pub(crate) mod cursor;
 pub(crate) mod damage;
+pub(crate) mod endorsement;
 pub(crate) mod equivocation_proof;
 pub(crate) mod error;
 pub(crate) mod expiry_clock;

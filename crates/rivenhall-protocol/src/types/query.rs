@@ -5,6 +5,8 @@
 
 use crate::state::legacy::copies::{Copies, CopySearch};
 use crate::state::record::Record;
+use crate::types::endorsement::EndorsementRequest;
+use crate::types::ids::NodeId;
 use crate::types::outline::OutlineSet;
 use crate::types::range::{Rebuild, RebuildOutcome};
 use crate::types::snapshot::Snapshot;
@@ -23,6 +25,8 @@ pub enum Query {
     InstallSnapshot(Snapshot),
     /// G2
     Rebuild(Rebuild),
+    /// M8: whether this node has delivered the header that a node asks it to endorse.
+    FindHeader(NodeId, EndorsementRequest),
 }
 
 /// A failed read is an answer too. Each variant identifies its query.
@@ -36,4 +40,8 @@ pub enum Answer {
     /// The [`Record::Skip`] records to append; none after a failure.
     InstallSnapshot(Vec<Record>),
     Rebuild(RebuildOutcome),
+    FindHeader {
+        requester: NodeId,
+        is_delivered: bool,
+    },
 }

@@ -4,10 +4,12 @@ use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 
+use crate::crypto::signed::Signed;
 use crate::membership::ballot::Ballot;
 use crate::membership::committee::Committee;
 use crate::membership::error::GovernanceError;
 use crate::membership::succession::Succession;
+use crate::types::endorsement::{Endorsement, EndorsementRequest};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum GovernanceMessage {
@@ -21,6 +23,9 @@ pub enum GovernanceMessage {
     /// The sender may have a succession that the receiver lacks. A decoder returns this for each
     /// message of an epoch that it cannot verify yet.
     LaterEpoch,
+    /// M8
+    EndorsementRequest(EndorsementRequest),
+    Endorsement(Signed<Endorsement>),
 }
 
 impl GovernanceMessage {
@@ -37,7 +42,12 @@ impl GovernanceMessage {
                 Self::Succession(succession)
             }
             Self::Succession(_) => Self::LaterEpoch,
-            Self::Request { .. } | Self::LaterEpoch => self,
+            Self::Endorsement(endorsement) if endorsement.epoch <= committee.epoch() => {
+                endorsement.verify(committee)?;
+                Self::Endorsement(endorsement)
+            }
+            Self::Endorsement(_) => Self::LaterEpoch,
+            Self::Request { .. } | Self::EndorsementRequest(_) | Self::LaterEpoch => self,
         })
     }
 }

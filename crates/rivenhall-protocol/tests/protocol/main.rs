@@ -32,6 +32,7 @@ mod regions;
 mod relaying;
 mod repair;
 mod retention;
+mod retirement;
 mod sending;
 mod sessions;
 mod slow_links;

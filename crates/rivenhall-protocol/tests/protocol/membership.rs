@@ -23,27 +23,27 @@ fn add_learner(id: u16, firm: u16, committee: &Committee) -> Change {
     }
 }
 
-fn change_roles(promoted: &[u16], removed: &[u16]) -> Change {
+pub(crate) fn change_roles(promoted: &[u16], removed: &[u16]) -> Change {
     let [promoted_nodes, removed_nodes] =
         [promoted, removed].map(|ids| ids.iter().copied().map(NodeId).collect());
     Change { promoted_nodes, removed_nodes, ..Change::default() }
 }
 
 /// Ends `chain` at what `node` has delivered.
-fn seal_chain(node: &Node, chain: u16, heir: Option<u16>) -> Change {
+pub(crate) fn seal_chain(node: &Node, chain: u16, heir: Option<u16>) -> Change {
     let end = node.replica.status_view().get_governance_report().delivered_tips[usize::from(chain)];
     let seals = vec![Seal { chain: NodeId(chain), end, heir: heir.map(NodeId) }];
     Change { seals, ..Change::default() }
 }
 
 /// Runs without the nodes at the indexes `absent`.
-fn run_among(cluster: &mut Cluster, absent: &[usize]) {
+pub(crate) fn run_among(cluster: &mut Cluster, absent: &[usize]) {
     cluster.run_with_links(2 * SETTLING_TIME, |source, destination| {
         !absent.contains(&source) && !absent.contains(&destination)
     });
 }
 
-fn apply_change(cluster: &mut Cluster, change: Change, absent: &[usize]) {
+pub(crate) fn apply_change(cluster: &mut Cluster, change: Change, absent: &[usize]) {
     let epoch = cluster.nodes[0].get_epoch();
     cluster.submit_change(0, change);
     run_among(cluster, absent);
@@ -86,7 +86,7 @@ fn start_learner(cluster: &mut Cluster, absent: &[usize]) {
     run_among(cluster, absent);
 }
 
-fn publish_number(cluster: &mut Cluster, index: usize, number: u64, absent: &[usize]) {
+pub(crate) fn publish_number(cluster: &mut Cluster, index: usize, number: u64, absent: &[usize]) {
     cluster.nodes[index].submit_numbers(number, number..=number, "payload");
     run_among(cluster, absent);
 }

@@ -1,7 +1,7 @@
 //! What an honest node may answer to a client (B5, D1).
 
 use rand::RngExt;
-use rivenhall_protocol::{Digest, MessageId, ProducerName, Receipt};
+use rivenhall_protocol::{CertificateVerifier, Digest, MessageId, ProducerName, Receipt};
 use rivenhall_storage::StorageError;
 
 use super::check_read;
@@ -68,7 +68,11 @@ pub(crate) fn check_certificate(world: &mut World, process: ProcessId, id: Messa
     }
     let Some(certificate) = check_read(world, process.machine, result) else { return };
     let certificate = certificate.expect("B5: a delivered message has a certificate");
-    assert_eq!(certificate.verify(&world.committee), Ok(()), "B5: the certificate of {id}");
+    assert_eq!(
+        CertificateVerifier::new(&world.committee).verify_message(&certificate),
+        Ok(()),
+        "B5: the certificate of {id}"
+    );
     let expected = find_fingerprint(world, process.machine, id);
     assert_eq!(Some(certificate.fingerprint), expected, "P2: the certificate of {id}");
     world.coverage.count("B5: message certificate verified");

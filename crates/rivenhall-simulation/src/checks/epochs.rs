@@ -48,6 +48,7 @@ pub(super) fn count_record(world: &mut World, machine: usize, record: &Governanc
             ("M10: recovery skips an epoch", state.is_recovering()),
             ("M11: learner promoted", !succession.change.promoted_nodes.is_empty()),
             ("M7: node removed", !succession.change.removed_nodes.is_empty()),
+            ("M8: epochs retired", succession.change.retires_earlier_epochs),
             ("M9: chain sealed", !succession.change.seals.is_empty()),
         ],
         GovernanceRecord::Entry { uncovered_forks } => &[

@@ -46,7 +46,7 @@ pub(super) fn propose_change(world: &mut World) -> Option<()> {
             .cloned()
             .or_else(|| draw_member_change(world, &committee, &report))
             .unwrap_or_else(|| draw_change(&committee, &mut world.random));
-        let is_absent = !change.seals.is_empty() && world.random.random_bool(0.7);
+        let is_absent = change.awaits_all_voters() && world.random.random_bool(0.7);
         let absent_voters =
             committee.voter_ids().filter(|&it| is_absent && world.config.is_faulty(it)).collect();
         Proposal { absent_voters, ..Proposal::new(&committee, report.attempt, Some(change)) }

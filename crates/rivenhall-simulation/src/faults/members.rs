@@ -56,6 +56,13 @@ pub(super) fn draw_member_change(
     if let Some(chain) = open_chains.choose(random) {
         change.seals.extend(report.create_seal(chain, &change, committee));
     }
+    let retirement = Change { retires_earlier_epochs: true, ..Change::default() };
+    if config.has_removals
+        && retirement.validate(committee).is_ok()
+        && random.random_bool(if change == Change::default() { 0.7 } else { 0.3 })
+    {
+        change = retirement;
+    }
     change.validate(committee).is_ok().then_some(change)
 }
 
@@ -105,7 +112,7 @@ pub(super) fn follow_members(world: &mut World) {
         let report =
             machine.process.as_ref().map(|it| it.replica.status_view().get_governance_report());
         let mut ballots = report.iter().flat_map(|it| &it.ballots);
-        ballots.any(|it| it.proposal.change.as_ref().is_some_and(|it| !it.seals.is_empty()))
+        ballots.any(|it| it.proposal.change.as_ref().is_some_and(Change::awaits_all_voters))
     };
     if world.is_healed()
         && world.random.random_ratio(1, 8)

@@ -34,6 +34,9 @@ impl StoreReader {
             Query::Rebuild(rebuild) => Answer::Rebuild(rebuild.run(&self.store.committee)),
             // A peer chooses the chunk, so a failure is not worth a log line.
             Query::Attest(chunk) => Answer::Attest(self.attest_chunk(chunk).ok().flatten()),
+            Query::FindHeader(requester, request) => {
+                Answer::FindHeader { requester, is_delivered: self.has_header(request) }
+            }
             Query::StoreOutlines(set) => {
                 let is_stored =
                     self.check_write(self.store_outlines(set), "store outlines").is_some();

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use rivenhall_protocol::{
-    Delivery, Encoded, Height, NodeId, PeerMessage, Range, RangeId, RangeRequest, RangeResponse,
-    encode_range, encode_shard,
+    Delivery, Encoded, EndorsementRequest, Height, NodeId, PeerMessage, Range, RangeId,
+    RangeRequest, RangeResponse, encode_range, encode_shard,
 };
 
 use super::{StoreReader, StoredDelivery};
@@ -28,6 +28,19 @@ impl StoreReader {
             }
             None => PeerMessage::RangeResponse(RangeResponse::Absent(request.id)).encode(),
         })
+    }
+
+    /// M8: whether the requested header ends a range with a shard, or is that of a delivery in the log or
+    /// the archive. A peer chooses it, so a failure is not worth a log line.
+    pub(super) fn has_header(&self, request: EndorsementRequest) -> bool {
+        let EndorsementRequest { range, height, header_digest } = request;
+        let delivery = self.locate_delivery(range.chain, |chain| chain.height >= height);
+        let header = delivery.ok().flatten().and_then(|it| it.load_signed_header().ok());
+        let header = header.map(|it| it.content).or_else(|| {
+            let (_, proof) = self.store.shards.read_shard(&self.store.directory, range).ok()??;
+            proof.certificate.headers.into_iter().next()
+        });
+        header.is_some_and(|header| header.digest() == header_digest)
     }
 
     /// The delivery that closed the range, if the log has it.

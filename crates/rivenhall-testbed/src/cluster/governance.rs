@@ -43,7 +43,7 @@ async fn change_committee(
     let [removed_nodes, sealed_nodes] =
         nodes.map(|ids| BTreeSet::from_iter(ids.iter().map(|&id| NodeId(id as u16))));
     let client = Client::connect(layout.node_profile_path(NodeId(0))).await?;
-    let (report, committee) = client.get_governance().await?;
+    let (report, committee) = client.get_governance_for_seals(&sealed_nodes).await?;
     let limits = window_batches
         .map(|window_batches| Limits { window_batches, ..committee.limits().clone() });
     let mut change = Change { limits, removed_nodes, ..Change::default() };

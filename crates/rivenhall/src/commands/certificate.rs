@@ -61,7 +61,7 @@ fn verify_certificate(
             format!("{} is not a certificate from `rivenhall certificate get`", path.display())
         })?;
     certificate.verify(committee).with_context(|| format!("{} is invalid", path.display()))?;
-    let committee = certificate.get_committee(committee)?;
+    let (latest, committee) = (committee, certificate.get_committee(committee)?);
     let payload_result = match payload_path {
         Some(payload_path) => {
             // Flattened to text, because an oversized payload is no refused publish here.
@@ -82,10 +82,23 @@ fn verify_certificate(
         format!("Fingerprint:\t{}", certificate.fingerprint),
         format!("Committee:\t{}", certificate.committee_digest),
         format!("Epoch:\t{}", committee.epoch()),
+        format!("History:\tup to epoch {}, with digest {}", latest.epoch(), latest.digest()),
+        format!("Keys:\t{}", describe_keys(&certificate, committee.epoch(), latest)),
         format!("Payload:\t{payload_result}"),
     ]);
     let (id, quorum, size) = (certificate.id, committee.quorum(), committee.voter_count());
     print_line(format_args!("valid: {quorum} of {size} nodes certified message {id}\n{fields}"))
+}
+
+/// M14: what the verdict assumes about the keys of `epoch`.
+fn describe_keys(certificate: &MessageCertificate, epoch: u64, latest: &Committee) -> String {
+    match &certificate.endorsements[..] {
+        [] if latest.has_lost_voters(epoch) => {
+            "more than f have been removed, and must not have leaked".to_owned()
+        }
+        [] => "at most f have been removed".to_owned(),
+        all @ [first, ..] => format!("endorsed by {} voters of epoch {}", all.len(), first.epoch),
+    }
 }
 
 fn verify_payload_file(

@@ -48,7 +48,11 @@ impl Workspace {
 
     /// It also reserves the ports of one more node.
     pub(crate) fn generate_small_cluster(node_count: usize) -> Self {
-        let workspace = Self::with_node_count(node_count + 1);
+        Self::generate_with_spare_ports(node_count, 1)
+    }
+
+    pub(crate) fn generate_with_spare_ports(node_count: usize, spare_node_count: usize) -> Self {
+        let workspace = Self::with_node_count(node_count + spare_node_count);
         let mut plan = ClusterPlan::new_local(node_count, 2, workspace.base_port()).unwrap();
         plan.limits.range_bytes = 256 << 10;
         generate_cluster(&plan, workspace.directory.path()).unwrap();

@@ -322,6 +322,59 @@ async fn observer_serves_everything_holds_no_retention_and_is_never_promoted() {
 }
 
 #[tokio::test]
+async fn two_of_four_node_keys_are_replaced_and_old_messages_stay_readable_and_provable() {
+    let workspace = Workspace::generate_with_spare_ports(4, 2);
+    let base_port = workspace.base_port();
+    let scenario = format!(
+        r#"{GOVERNANCE_FUNCTIONS}
+        start_nodes 0 1 2 3
+        cp committee.toml genesis.toml
+        seq 2 | PROFILE=node-1/client.toml publish_lines
+        rivenhall certificate get --profile $PROFILE 1:1 > old.json
+        for NODE in 1 3; do
+          SUCCESSOR=$((4 + NODE / 2)) OWNER=firm-$((NODE / 2))
+          port=$(({base_port} + 3 * SUCCESSOR))
+          systemctl stop rivenhall@$NODE
+          rivenhall committee export --profile $PROFILE > earlier.json
+          rivenhall keygen node --dir $OWNER --id $SUCCESSOR --region local --peer-address 127.0.0.1:$port \
+            --grpc-address 127.0.0.1:$((port + 1)) --http-address 127.0.0.1:$((port + 2))
+          rivenhall committee propose --profile $PROFILE --add-learner $OWNER/member.toml --output proposal.toml
+          approve firm-0 firm-1
+          rivenhall committee fetch --profile $PROFILE --output $OWNER/committee.toml
+          ln -s $OWNER/node-$SUCCESSOR .
+          systemctl start rivenhall@$SUCCESSOR
+          run_block_1
+          approve firm-0 firm-1
+          run_block_2
+          approve firm-0 firm-1
+          run_block_3
+          approve firm-0 firm-1
+          run_block_4
+        done
+        rivenhall committee export --profile $PROFILE > history.json
+        rivenhall certificate verify --committee genesis.toml --history earlier.json old.json
+        (! rivenhall certificate verify --committee genesis.toml --history history.json old.json) 2>&1
+        rivenhall certificate get --profile $PROFILE 1:1 > endorsed.json
+        rivenhall certificate verify --committee genesis.toml --history history.json endorsed.json
+
+        systemctl stop rivenhall@2
+        rm -r node-2/data
+        start_nodes 2
+        seq 3 | publish_lines
+        rivenhall subscribe --profile node-2/client.toml --count 3"#
+    );
+    let expected = [
+        "require endorsements for certificates of epoch 0",
+        "Keys: at most f have been removed",
+        "its signatures are of epoch 0, which the firms have retired",
+        "Keys: endorsed by 2 voters of epoch 8",
+        r#""duplicate":true} {"id":"0:1""#,
+        r#""payload":"1""#,
+    ];
+    run_section(&workspace, "Lost or leaked node key", &scenario, &expected).await;
+}
+
+#[tokio::test]
 async fn lost_or_leaked_governance_key_is_replaced_and_then_approves_nothing() {
     let scenario = format!(
         r#"{GOVERNANCE_FUNCTIONS}

@@ -226,7 +226,9 @@ pub(crate) fn store_announcement(
     state: &mut DurableState,
     outbox: &mut Outbox,
 ) {
-    if announcement.incarnation > state.get_recorded_incarnation(announcement) {
+    if announcement.incarnation > state.get_recorded_incarnation(announcement)
+        && !state.is_announcement_revoked(announcement)
+    {
         let record = RecoveryRecord::Announcement(announcement.clone());
         outbox.append_record(state, Record::Recovery(record));
     }
@@ -249,7 +251,9 @@ pub(crate) fn store_certificate(
 
 /// B7: stores and forwards the first proof of a fork of a chain.
 pub(crate) fn store_evidence(evidence: Evidence, state: &mut DurableState, outbox: &mut Outbox) {
-    if state.get_chain(evidence.sender()).evidence.is_none() {
+    if state.get_chain(evidence.sender()).evidence.is_none()
+        && !state.is_evidence_revoked(&evidence)
+    {
         outbox.append_record(state, Record::Evidence(evidence.clone()));
         outbox.push_output(Output::Broadcast(Outgoing::Message(PeerMessage::Evidence(evidence))));
     }

@@ -71,7 +71,9 @@ impl Gossip {
             GovernanceMessage::Ballot(ballot) if ballot.proposal.epoch == own_epoch => {
                 record_ballot(ballot, state, outbox);
             }
-            GovernanceMessage::Ballot(_) => {}
+            GovernanceMessage::Ballot(_)
+            | GovernanceMessage::EndorsementRequest(_)
+            | GovernanceMessage::Endorsement(_) => {}
             GovernanceMessage::Succession(succession) => {
                 if succession.get_epoch() == own_epoch {
                     append_succession(succession, state, outbox);
@@ -148,7 +150,7 @@ impl Gossip {
     }
 }
 
-fn send_message(peer: NodeId, message: GovernanceMessage, outbox: &mut Outbox) {
+pub(super) fn send_message(peer: NodeId, message: GovernanceMessage, outbox: &mut Outbox) {
     outbox.push_output(Output::Send(
         peer,
         Outgoing::Message(PeerMessage::Governance(message.into())),

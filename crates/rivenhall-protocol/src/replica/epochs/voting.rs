@@ -130,7 +130,23 @@ fn list_awaited_nodes(change: &Change, view @ (_, _, state): Observations) -> BT
         let nodes = present.iter().copied().chain([state.node()]);
         awaited.extend(nodes.filter(|&node| !is_within_seal(node, seal, &present, view)));
     }
+    if change.retires_earlier_epochs {
+        let nodes = present.into_iter().chain([state.node()]);
+        awaited.extend(nodes.filter(|&node| !is_ready_to_retire(node, view)));
+    }
     awaited
+}
+
+/// M8: whether `voter` has delivered every batch that an earlier epoch has certified, and holds and records no
+/// statement of a removed key. So it can endorse those batches, and its acks can be covered without such statements.
+fn is_ready_to_retire(voter: NodeId, (tally, _, state): Observations) -> bool {
+    find_intact_ack(voter, tally, state).is_some_and(|ack| has_stopped(ack, state))
+}
+
+/// M8, M9: whether `ack` says that its signer has stopped for the approved change.
+fn has_stopped(ack: &Ack, state: &DurableState) -> bool {
+    ack.statement.epoch == state.committee().epoch()
+        && ack.progress.status.vote.sealing_attempt == state.governance().get_approved_attempt()
 }
 
 /// The newest ack of `node`, unless this node knows that its disk is lost (B8).
@@ -158,9 +174,8 @@ fn is_within_seal(
         return false;
     }
     tally.get_newest_ack(voter).is_some_and(|ack| {
-        ack.statement.epoch == state.committee().epoch()
+        has_stopped(ack, state)
             && state.has_same_incarnations(&ack.statement, present.iter().copied())
-            && ack.progress.status.vote.sealing_attempt == state.governance().get_approved_attempt()
             && ack.progress.delivered[seal.chain] <= seal.end.height
     })
 }
@@ -238,6 +253,15 @@ fn find_justification(tally: &Tally, state: &DurableState) -> Option<Justificati
     })
 }
 
+fn is_closing(chain: NodeId, state: &DurableState) -> bool {
+    let (committee, delivered) = (state.committee(), state.get_chain(chain).delivered_tip());
+    committee.is_removed(chain)
+        && committee.get_seal(chain).is_none()
+        && committee.list_siblings(chain).any(|sibling| committee.is_voter(sibling))
+        && !(state.get_chain(chain).is_closed()
+            && delivered.incarnation == state.get_highest_incarnation(chain))
+}
+
 pub(in crate::replica) fn create_report(
     shard_awaiting_nodes: Vec<NodeId>,
     view @ (tally, _, state): Observations,
@@ -259,6 +283,8 @@ pub(in crate::replica) fn create_report(
             .get_approved_change()
             .map(|it| list_awaited_nodes(it, view))
             .unwrap_or_default(),
+        closing_chains: committee.node_ids().filter(|&chain| is_closing(chain, state)).collect(),
+        retirement_blockers: state.list_retirement_blockers().collect(),
         shard_awaiting_nodes,
         delivered_tips: state.chains().iter().map(|chain| chain.delivered_tip()).collect(),
     }

@@ -70,6 +70,8 @@ pub(super) struct Recovery {
     announcers: Announcers,
     settlement: Settlement,
     entry: Entry,
+    /// M8: whether the committee has changed since the last search for one.
+    may_have_revoked_statement: bool,
     pub(super) start_barrier: StartBarrier,
     /// What each peer has released during its last recovery, or before its absence.
     peer_releases: BTreeMap<NodeId, Arc<ReleaseProof>>,
@@ -85,6 +87,7 @@ impl Recovery {
             announcers: Announcers::default(),
             settlement: Settlement::default(),
             entry: Entry::default(),
+            may_have_revoked_statement: false,
             start_barrier: StartBarrier::new(state),
             peer_releases: BTreeMap::new(),
         }
@@ -126,6 +129,7 @@ impl Recovery {
         if state.find_passed_seal().is_some() || is_unsupported {
             self.mode = Mode::Halted;
         }
+        self.may_have_revoked_statement = true;
     }
 
     pub(super) fn is_halted(&self) -> bool {
@@ -387,6 +391,14 @@ impl Recovery {
             (self.check_deadline, self.exchange) = Default::default();
             return None;
         }
+        // M8: no peer could cover this node's acks. Until it has caught up, a delivery may still resolve that.
+        if !state.is_covering()
+            && std::mem::take(&mut self.may_have_revoked_statement)
+            && state.find_revoked_statement().is_some()
+        {
+            self.mode = Mode::Halted;
+            return None;
+        }
         // B7: one of the two headers is a statement that the log lacks.
         if matches!(self.mode, Mode::Checking(_))
             && state
@@ -476,7 +488,8 @@ pub(super) fn is_lost_statement(message: &PeerMessage, state: &DurableState) -> 
         PeerMessage::Ack(ack) => is_lost_ack(&ack.statement, state),
         PeerMessage::Batch(batch) => is_lost_header(batch.header(), state),
         PeerMessage::Certificate(certificate) if certificate.chain() == state.node() => {
-            let (chain, height) = (state.own_chain(), certificate.certified_height());
+            let (chain, height) =
+                (state.own_chain(), certificate.get_trusted_height(state.committee()));
             let Some(header) = certificate.headers.iter().find(|it| it.height == height) else {
                 return false;
             };

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::*;
 
+#[derive(Clone)]
 pub(crate) struct Cluster {
     /// Indexed by node ID. A test may append a twin: a second node with the same ID and key.
     pub(crate) nodes: Vec<Node>,

@@ -64,6 +64,12 @@ impl Log {
                 Answer::FindCopies(search, (!self.has_damaged_outlines).then_some(copies))
             }
             Query::Rebuild(rebuild) => Answer::Rebuild(rebuild.run(committee)),
+            Query::FindHeader(requester, request) => {
+                let is_delivered = self.list_deliveries().any(|delivery| {
+                    matches!(self.get_record(delivery.batch), Record::Batch(it) if it.header().digest() == request.header_digest)
+                });
+                Answer::FindHeader { requester, is_delivered }
+            }
             query => panic!("unexpected {query:?}"),
         }
     }

@@ -1,5 +1,7 @@
 //! A proposal as the firms read it.
 
+use std::sync::Arc;
+
 use rivenhall_protocol::{AddedNode, Change, Committee, NodeId, Proposal, Seal};
 
 use crate::output::format_table;
@@ -50,6 +52,13 @@ fn list_member_changes(change: &Change, committee: &Committee) -> Vec<String> {
     for &Seal { chain, end, heir } in &change.seals {
         let heir = heir.map_or("no heir".to_owned(), |heir| format!("node {heir} as its heir"));
         lines.push(format!("seal {} at batch {}, with {heir}", name_node(chain), end.height));
+    }
+    if change.retires_earlier_epochs {
+        lines.push(format!("retire the epochs before {}", committee.epoch()));
+    }
+    let next = Arc::new(committee.clone()).preview_change(change);
+    for epoch in (0..committee.epoch()).filter(|&it| next.is_stale(it) && !committee.is_stale(it)) {
+        lines.push(format!("require endorsements for certificates of epoch {epoch}"));
     }
     let voter_count =
         committee.node_ids().filter(|&it| change.is_next_voter(it, committee)).count();

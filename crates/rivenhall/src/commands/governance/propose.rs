@@ -51,9 +51,12 @@ pub(crate) struct Arguments {
     /// End the chain of a removed node at its last delivered batch, and give its producers to a sibling
     #[arg(long = "seal", value_name = "NODE")]
     sealed_nodes: Vec<u16>,
-    /// Seal or promote without waiting for this node; if it has delivered beyond a seal, it must start on an empty disk
+    /// Seal, retire or promote without waiting for this node; if it has delivered beyond a seal, it must start on an empty disk
     #[arg(long = "absent", value_name = "NODE")]
     absent_voters: Vec<u16>,
+    /// Make the nodes ignore the keys of all earlier epochs, after every removed node is sealed
+    #[arg(long)]
+    retire: bool,
     /// Raise the protocol version, after which no node can go back to a release that lacks it
     #[arg(long, value_name = "VERSION")]
     protocol_version: Option<u32>,
@@ -70,7 +73,8 @@ struct LimitsFile {
 
 pub(super) async fn propose_change(arguments: Arguments) -> Result<()> {
     let client = arguments.profile.connect_client().await?;
-    write_proposal(&client, &arguments.output, |report, committee| {
+    let sealed_nodes = to_node_ids(&arguments.sealed_nodes);
+    write_proposal(&client, &arguments.output, &sealed_nodes, |report, committee| {
         let mut change = Change {
             limits: arguments
                 .limits
@@ -79,6 +83,7 @@ pub(super) async fn propose_change(arguments: Arguments) -> Result<()> {
             governance_keys: load_governance_keys(&arguments.key_paths)?,
             promoted_nodes: to_node_ids(&arguments.promoted_nodes),
             removed_nodes: to_node_ids(&arguments.removed_nodes),
+            retires_earlier_epochs: arguments.retire,
             protocol_version: arguments.protocol_version,
             ..Change::default()
         };
@@ -89,7 +94,7 @@ pub(super) async fn propose_change(arguments: Arguments) -> Result<()> {
         for path in &arguments.learner_paths {
             add_learners(&mut change, path, committee)?;
         }
-        for chain in to_node_ids(&arguments.sealed_nodes) {
+        for &chain in &sealed_nodes {
             change.seals.push(report.create_seal(chain, &change, committee)?);
         }
         let repeated =
@@ -104,18 +109,22 @@ pub(super) async fn propose_change(arguments: Arguments) -> Result<()> {
 }
 
 pub(super) async fn propose_attempt(profile: ProfileArgument, output_path: &Path) -> Result<()> {
-    write_proposal(&profile.connect_client().await?, output_path, |report, committee| {
-        Ok(Proposal::new(committee, report.attempt.saturating_add(1), None))
-    })
+    write_proposal(
+        &profile.connect_client().await?,
+        output_path,
+        &BTreeSet::new(),
+        |report, committee| Ok(Proposal::new(committee, report.attempt.saturating_add(1), None)),
+    )
     .await
 }
 
 async fn write_proposal(
     client: &Client,
     output_path: &Path,
+    sealed_nodes: &BTreeSet<NodeId>,
     create_proposal: impl FnOnce(&GovernanceReport, &Committee) -> Result<Proposal>,
 ) -> Result<()> {
-    let (report, committee) = client.get_governance().await?;
+    let (report, committee) = client.get_governance_for_seals(sealed_nodes).await?;
     let file = ProposalFile::new(create_proposal(&report, &committee)?, &report.proof);
     file.verify(&committee)?;
     check_entries(&file.proposal, client, &committee)?;

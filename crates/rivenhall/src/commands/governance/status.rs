@@ -19,11 +19,14 @@ struct Status<'a> {
     genesis_digest: Digest,
     committee_digest: Digest,
     protocol_version: u32,
+    first_unretired_epoch: u64,
     limits: &'a Limits,
     firms_without_governance_key: Vec<&'a str>,
     proposals: Vec<ProposalStatus<'a>>,
     acceptors: &'a [NodeId],
     awaited_nodes: &'a BTreeSet<NodeId>,
+    /// The chains that keep the answering node from being ready for a retirement.
+    awaited_chains: &'a [NodeId],
     /// Indexed by node.
     roles: Vec<&'static str>,
 }
@@ -83,11 +86,13 @@ pub(super) async fn print_status(client: &Client, is_json: bool) -> Result<()> {
         genesis_digest: committee.genesis_digest(),
         committee_digest: committee.digest(),
         protocol_version: committee.protocol_version(),
+        first_unretired_epoch: committee.first_unretired_epoch(),
         limits: committee.limits(),
         firms_without_governance_key: committee.firm_names().filter(has_no_key).collect(),
         proposals: report.ballots.iter().map(|it| ProposalStatus::new(it, committee)).collect(),
         acceptors: &report.acceptors,
         awaited_nodes: &report.awaited_nodes,
+        awaited_chains: &report.retirement_blockers,
         roles: committee.node_ids().map(|node| committee.describe_role(node)).collect(),
     };
     if is_json {
@@ -95,6 +100,9 @@ pub(super) async fn print_status(client: &Client, is_json: bool) -> Result<()> {
     }
     let format_role =
         |role| format_list(committee.node_ids().filter(|&it| committee.describe_role(it) == role));
+    let retiring =
+        committee.get_committee(status.first_unretired_epoch).expect("it is an earlier epoch");
+    let is_unretired = |&node: &NodeId| committee.is_removed(node) && !retiring.is_removed(node);
     let summary = format_table([
         format!("Epoch:\t{}", format_epoch(status.epoch, status.decided_epoch)),
         format!("Attempt:\t{}", status.attempt),
@@ -108,10 +116,15 @@ pub(super) async fn print_status(client: &Client, is_json: bool) -> Result<()> {
         format!("Learners:\t{}", format_role("learner")),
         format!("Observers:\t{}", format_role("observer")),
         format!("Removed, not sealed:\t{}", format_role("removed")),
+        format!(
+            "Removed, not retired:\t{}",
+            format_list(committee.node_ids().filter(is_unretired))
+        ),
         format!("Next node ID:\t{}", committee.size()),
         format!("No governance key:\t{}", format_list(status.firms_without_governance_key.iter())),
         format!("Accepted by nodes:\t{}", format_list(status.acceptors.iter())),
         format!("Waiting for nodes:\t{}", format_list(status.awaited_nodes.iter())),
+        format!("Waiting for chains:\t{}", format_list(status.awaited_chains.iter())),
     ]);
     let sections =
         std::iter::once(summary).chain(status.proposals.iter().map(ProposalStatus::format_rows));

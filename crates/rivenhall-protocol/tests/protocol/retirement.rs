@@ -1,0 +1,313 @@
+//! M8, M14: after a retirement, the keys of earlier epochs certify nothing and stop no chain.
+
+use crate::harness::*;
+use crate::membership::{apply_change, change_roles, publish_number, run_among, seal_chain};
+
+/// Its sibling is node 0.
+const REMOVED: usize = 1;
+const VOTERS: [usize; 4] = [0, 2, 3, 4];
+
+fn retire_epochs() -> Change {
+    Change { retires_earlier_epochs: true, ..Change::default() }
+}
+
+/// Returns the fixture of epoch 0 too, whose keys the tests forge with.
+fn remove_and_seal(prepare: impl FnOnce(&mut Cluster, &Fixture)) -> (Cluster, Fixture) {
+    let genesis = create_governed_fixture(5, 2);
+    let mut cluster = start_current_cluster(&genesis);
+    prepare(&mut cluster, &genesis);
+    apply_change(&mut cluster, change_roles(&[], &[1]), &[REMOVED]);
+    let seal = seal_chain(&cluster.nodes[0], 1, Some(0));
+    apply_change(&mut cluster, seal, &[REMOVED]);
+    (cluster, genesis)
+}
+
+fn create_retired_cluster(prepare: impl FnOnce(&mut Cluster, &Fixture)) -> (Cluster, Fixture) {
+    let (mut cluster, genesis) = remove_and_seal(prepare);
+    apply_change(&mut cluster, retire_epochs(), &[REMOVED]);
+    (cluster, genesis)
+}
+
+fn get_report(node: &Node) -> GovernanceReport {
+    node.replica.status_view().get_governance_report()
+}
+
+fn create_endorsement(fixture: &Fixture, signer: u16, batch: &Batch) -> Signed<Endorsement> {
+    let (epoch, header_digest) = (fixture.committee.epoch(), batch.header.digest());
+    let statement = Endorsement { epoch, signer: NodeId(signer), header_digest };
+    Signed::new(statement, &fixture.committee, &create_key(signer))
+}
+
+fn endorse_batch(fixture: &Fixture, signer: u16, batch: &Batch) -> PeerMessage {
+    let endorsement = create_endorsement(fixture, signer, batch);
+    PeerMessage::Governance(GovernanceMessage::Endorsement(endorsement).into())
+}
+
+/// What the removed key can sign about the empty chain of node 0.
+fn list_sibling_statements(genesis: &Fixture) -> [PeerMessage; 2] {
+    let handovers =
+        ["a", "b"].map(|it| genesis.take_over(1, 1, &genesis.create_chain(0, 1, it)[0]));
+    let evidence = Evidence::new(&handovers[0].header, &handovers[1].header).unwrap();
+    let announcement = RecoveryMessage::Announcement(genesis.announce_writer(0, 1, 9));
+    [PeerMessage::Evidence(evidence), PeerMessage::Recovery(announcement)]
+}
+
+#[test]
+fn m8_retirement_needs_an_earlier_epoch_every_seal_and_no_other_change() {
+    let genesis = create_governed_fixture(5, 1);
+    let (_, removed) = genesis.decide_change(change_roles(&[], &[4]));
+    let (_, changed) = genesis.decide_change(change_window(64));
+    let combined = Change { retires_earlier_epochs: true, ..change_roles(&[], &[4]) };
+    assert_eq!(retire_epochs().validate(&changed.committee), Ok(()));
+    for (change, fixture, expected) in [
+        (retire_epochs(), &genesis, MembershipError::Retirement),
+        (combined, &changed, MembershipError::Retirement),
+        (retire_epochs(), &removed, MembershipError::Unsealed(NodeId(4))),
+    ] {
+        assert_eq!(change.validate(&fixture.committee), Err(expected.into()));
+    }
+}
+
+#[test]
+fn m8_forged_certificate_needs_more_than_f_endorsements_of_current_voters() {
+    let (mut cluster, genesis) = create_retired_cluster(|_, _| {});
+    let latest = Fixture { committee: cluster.nodes[0].committee().clone() };
+    let forged = genesis.create_chain(4, 1, "forged");
+    let certificate = genesis.sign_certificate(&forged, 0..4);
+    // Node 4 would take it for a statement that its log lacks.
+    for index in [2, 4] {
+        cluster.nodes[index].handle_frame(3, &certificate);
+    }
+    for frame in
+        [(&latest, 3), (&genesis, 0), (&genesis, 1)].map(|it| endorse_batch(it.0, it.1, &forged[0]))
+    {
+        cluster.nodes[2].handle_frame(3, &frame);
+    }
+    assert!(endorse_batch(&latest, 1, &forged[0]).decode_frame(&latest).is_err());
+    let mut endorsed = cluster.nodes[2].clone();
+    endorsed.handle_frame(0, &endorse_batch(&latest, 0, &forged[0]));
+    endorsed.receive_batches(&forged);
+    assert_eq!(endorsed.get_member(4).delivered_sequence, Sequence(1));
+
+    publish_number(&mut cluster, 4, 1, &[REMOVED]);
+    assert_eq!(cluster.list_sequences(4), [1, 0, 1, 1, 1]);
+}
+
+#[test]
+fn m8_voter_endorses_only_what_it_has_delivered() {
+    let (mut cluster, genesis) = create_retired_cluster(|it, _| publish_number(it, 4, 1, &[]));
+    let request = EndorsementRequest::from(&*genesis.create_chain(4, 1, "forged")[0].header);
+    let mut poll_endorsements = |request| {
+        let node = &mut cluster.nodes[0];
+        node.replica.poll_endorsements(node.now, request);
+        node.advance_replica();
+        run_among(&mut cluster, &[REMOVED]);
+        let node = &mut cluster.nodes[0];
+        let header_digest = get_report(node).delivered_tips[4].digest;
+        (node.replica.poll_endorsements(node.now, request).map(|it| it.len()), header_digest)
+    };
+    let (count, header_digest) = poll_endorsements(request);
+    assert_eq!(count, None);
+    assert_eq!(poll_endorsements(EndorsementRequest { header_digest, ..request }).0, Some(2));
+}
+
+#[test]
+fn m8_empty_disk_replays_a_retired_epoch_beside_forged_certificates() {
+    let (mut cluster, genesis) = create_retired_cluster(|cluster, _| {
+        (1..=3).for_each(|number| publish_number(cluster, 4, number, &[]));
+        publish_number(cluster, REMOVED, 1, &[]);
+    });
+    let committee = cluster.nodes[0].committee().clone();
+    cluster.nodes[2].restore_disk(0, true);
+    cluster.nodes[2].replica.handle_history(&committee);
+    cluster.nodes[2].advance_replica();
+    let forged = genesis.create_chain(4, 2, "forged");
+    cluster.nodes[2].handle_frame(3, &genesis.sign_certificate(&forged, 0..4));
+    (0..2).for_each(|_| run_among(&mut cluster, &[REMOVED]));
+    assert_eq!(cluster.nodes[2].replica.phase(), Phase::Active);
+    let [restored, peer] = [2, 3].map(|index| get_report(&cluster.nodes[index]).delivered_tips);
+    assert_eq!((restored[4].height, restored), (Height(3), peer));
+}
+
+#[test]
+fn m8_endorsed_end_of_a_range_certifies_nothing_above_it() {
+    let limits = Limits { window_batches: 2, ..Limits::default() };
+    let (_, earlier) = create_governed_fixture(4, 1)
+        .decide_change(Change { limits: Some(limits), ..Change::default() });
+    let latest = earlier.decide_change(change_window(3)).1.decide_change(retire_epochs()).1;
+    let chain = earlier.create_chain(1, 3, "a");
+    let mut node = Node::new(&latest, 0);
+    node.handle_frame(3, &earlier.sign_certificate(&chain, 1..4));
+    (2..4).for_each(|signer| node.handle_frame(signer, &endorse_batch(&latest, signer, &chain[1])));
+    node.receive_batches(&chain);
+    assert_eq!(node.list_delivered(), [(1, 1), (1, 2)]);
+}
+
+#[test]
+fn m8_range_and_proof_of_a_shard_wait_for_endorsements() {
+    let limits = Limits { window_batches: 2, ..Limits::default() };
+    let (_, earlier) = create_governed_fixture(4, 1)
+        .decide_change(Change { limits: Some(limits), ..Change::default() });
+    let latest = earlier.decide_change(change_window(3)).1.decide_change(retire_epochs()).1;
+    let chain = earlier.create_chain(1, 2, "a");
+    let range = Range::assemble(&chain, earlier.sign_certificate(&chain[1..], 1..4));
+    let shard = range.compute_shard(NodeId(3), Protection::MerklePath, &earlier.committee);
+    for frame in [encode_range(&range), encode_shard(&shard, Some(&range.proof))] {
+        let mut node = Node::new(&latest, 0);
+        node.receive_frame(3, &PeerMessage::decode(frame.to_frame(), &latest.committee).unwrap());
+        let expected = EndorsementRequest::from(&*chain[1].header);
+        let requests = node.sent.iter().filter(|(_, message)| {
+            matches!(message, PeerMessage::Governance(it) if matches!(**it, GovernanceMessage::EndorsementRequest(it) if it == expected))
+        });
+        assert_eq!(requests.count(), 3);
+    }
+}
+
+#[test]
+fn m8_opening_with_retired_reports_drops_no_acked_batch_unless_it_is_certified() {
+    let genesis = create_governed_fixture(4, 1);
+    let latest = genesis.decide_change(change_window(64)).1.decide_change(retire_epochs()).1;
+    let chain = latest.create_chain(1, 2, "a");
+    let opening =
+        latest.sign_opening(&genesis.create_handover(1, 1, &chain[0], &[1, 2, 3]), &chain[0]);
+    let mut node = Node::new(&latest, 0);
+    node.receive_batches(chain.iter().chain([&opening]));
+    assert_eq!(node.get_acked_tip(1), chain[1].header.tip());
+    node.receive_frame(2, &latest.sign_certificate(&[chain[0].clone(), opening.clone()], 1..4));
+    node.receive_batches([&opening]);
+    assert_eq!(node.get_acked_tip(1), opening.header.tip());
+}
+
+#[test]
+fn m8_removed_key_stops_its_sibling_only_until_the_retirement() {
+    for (is_retired, expected) in [(false, 0), (true, 1)] {
+        let (mut cluster, genesis) = remove_and_seal(|_, _| {});
+        if is_retired {
+            apply_change(&mut cluster, retire_epochs(), &[REMOVED]);
+        }
+        for statement in list_sibling_statements(&genesis) {
+            VOTERS[1..].iter().for_each(|&index| cluster.nodes[index].handle_frame(0, &statement));
+        }
+        publish_number(&mut cluster, 0, 1, &[REMOVED]);
+        assert_eq!(cluster.list_sequences(0)[2], expected);
+    }
+}
+
+#[test]
+fn m8_approval_stops_statements_and_openings_of_a_removed_key() {
+    let (mut cluster, genesis) = remove_and_seal(|_, _| {});
+    let latest = Fixture { committee: cluster.nodes[0].committee().clone() };
+    cluster.submit_change(0, retire_epochs());
+    run_among(&mut cluster, &[REMOVED, 4]);
+    assert_eq!(get_report(&cluster.nodes[2]).awaited_nodes, [NodeId(4)].into());
+    let node = &mut cluster.nodes[2];
+    list_sibling_statements(&genesis).iter().for_each(|it| node.handle_frame(3, it));
+    let first = genesis.create_chain(0, 1, "a").remove(0);
+    let second = latest.draft_child(&first).sign();
+    node.receive_batches([&first, &second]);
+    node.receive_frame(3, &genesis.take_over(1, 1, &first));
+    let entry = node.list_sent_acks().last().unwrap().get_entry(NodeId(0));
+    assert_eq!(entry, second.header.tip().into());
+}
+
+#[test]
+fn m8_voter_with_a_removed_keys_statement_blocks_the_retirement_or_halts_as_absent() {
+    for index in 0..2 {
+        let (mut cluster, genesis) = remove_and_seal(|_, _| {});
+        cluster.nodes[4].handle_frame(3, &list_sibling_statements(&genesis)[index]);
+        let proposal = Proposal::new(cluster.nodes[0].committee(), 0, Some(retire_epochs()));
+        let mut blocked = cluster.clone();
+        for (cluster, absent_voters) in
+            [(&mut blocked, [].into()), (&mut cluster, [NodeId(4)].into())]
+        {
+            let ballot = approve_by_firms(&Proposal { absent_voters, ..proposal.clone() }, &[0, 1]);
+            submit_ballots(&mut cluster.nodes[0], &[ballot]).unwrap();
+            run_among(cluster, &[REMOVED, 4]);
+            run_among(cluster, &[REMOVED]);
+        }
+        assert_eq!(get_report(&blocked.nodes[4]).retirement_blockers, [NodeId(0)]);
+        assert_eq!(get_report(&blocked.nodes[0]).awaited_nodes, [NodeId(4)].into());
+        assert_eq!(
+            (cluster.nodes[0].get_epoch(), cluster.nodes[4].replica.phase()),
+            (3, Phase::Halted)
+        );
+    }
+}
+
+/// A hidden certificate of such a batch could reach one node before the retirement, and no other after it.
+#[test]
+fn m8_voter_is_not_ready_while_an_earlier_epoch_may_have_certified_more() {
+    let genesis = create_governed_fixture(4, 1);
+    let (_, latest) = genesis.decide_change(change_window(64));
+    let list_blockers = |prepare: &dyn Fn(&mut Node)| {
+        let mut node = Node::new(&latest, 0);
+        prepare(&mut node);
+        let proposal = Proposal::new(&latest.committee, 0, Some(retire_epochs()));
+        submit_ballots(&mut node, &[approve_by_firms(&proposal, &[0, 1, 2])]).unwrap();
+        node.run_for(SECOND);
+        let is_ready =
+            node.list_sent_acks().last().unwrap().progress.status.vote.sealing_attempt == Some(0);
+        let blockers = get_report(&node).retirement_blockers;
+        assert_eq!(is_ready, blockers.is_empty());
+        blockers.len()
+    };
+    let [old, rival, new] =
+        [(&genesis, "a"), (&genesis, "b"), (&latest, "c")].map(|it| it.0.create_chain(1, 1, it.1));
+    let evidence = PeerMessage::Evidence(Evidence::new(&old[0].header, &rival[0].header).unwrap());
+    assert_eq!(list_blockers(&|node| node.receive_batches(&new)), 0);
+    assert_eq!(list_blockers(&|node| node.receive_batches(&old)), 1);
+    assert_eq!(list_blockers(&|node| node.receive_frame(2, &evidence)), 1);
+    let open_chain = |node: &mut Node| {
+        node.receive_batches([
+            &new[0],
+            &latest.sign_opening(&genesis.create_handover(1, 1, &new[0], &[1, 2, 3]), &new[0]),
+        ]);
+    };
+    assert_eq!(list_blockers(&open_chain), 1);
+}
+
+#[test]
+fn m14_certificate_of_a_stale_epoch_needs_endorsements_of_an_epoch_that_is_not_stale() {
+    let genesis = create_governed_fixture(8, 1);
+    let remove_and_retire = |fixture: &Fixture, nodes: &[u16]| {
+        let create_seal = |&node| Seal { chain: NodeId(node), end: Tip::default(), heir: None };
+        let seals = nodes.iter().map(create_seal).collect();
+        let removed = fixture.decide_change(change_roles(&[], nodes)).1;
+        let sealed = removed.decide_change(Change { seals, ..Change::default() }).1;
+        (sealed.decide_change(retire_epochs()).1, sealed)
+    };
+    let (earlier, _) = remove_and_retire(&genesis, &[6, 7]);
+    let (latest, _) = remove_and_retire(&earlier, &[4, 5]);
+    let (_, unretired) = remove_and_retire(&genesis, &[4, 5, 6, 7]);
+    let batches = ["a", "b"].map(|payload| genesis.create_chain(0, 1, payload).remove(0));
+    let verify = |endorsements: &[Signed<Endorsement>], fixture: &Fixture| {
+        let batch = batches[0].clone().verify(&genesis.committee).unwrap();
+        let proof = genesis.sign_certificate(&batches[..1], 0..6);
+        let certificate =
+            MessageCertificate::prove_messages(&genesis.committee, &batch, Sequence(1), proof)
+                .next();
+        let certificate =
+            MessageCertificate { endorsements: endorsements.to_vec(), ..certificate.unwrap() };
+        MessageCertificate::decode(&certificate.encode()).unwrap().verify(&fixture.committee)
+    };
+    let endorse = |fixture, signers: [u16; 2], index: usize| {
+        signers.map(|signer| create_endorsement(fixture, signer, &batches[index]))
+    };
+    assert_eq!([&earlier, &unretired].map(|it| verify(&[], it)), [Ok(()), Ok(())]);
+    assert_eq!(verify(&[], &latest), Err(CertificateError::Stale(0)));
+    assert_eq!(verify(&endorse(&latest, [0, 1], 0), &latest), Ok(()));
+    assert_eq!(verify(&endorse(&earlier, [0, 1], 0), &latest), Err(CertificateError::Stale(3)));
+    let mut unsigned = endorse(&latest, [0, 1], 0);
+    unsigned[1].signature = unsigned[0].signature;
+    let mixed =
+        [create_endorsement(&latest, 0, &batches[0]), create_endorsement(&earlier, 4, &batches[0])];
+    for endorsements in [
+        endorse(&latest, [0, 0], 0),
+        endorse(&latest, [0, 4], 0),
+        endorse(&latest, [0, 1], 1),
+        unsigned,
+        mixed,
+    ] {
+        assert!(matches!(verify(&endorsements, &latest), Err(CertificateError::Invalid(_))));
+    }
+}
