@@ -37,7 +37,8 @@ class Book:
         is_decision = (message.firm, message.producer) == (self.depository, DECISION_PRODUCER)
         if is_decision:
             self.last_decision_number = message.producer_sequence
-        if trade in self.outcomes:
+        # Only some firms can read a private message, so it would make their books differ.
+        if trade in self.outcomes or message.readers is not None:
             return
         if is_decision:
             # Only what a decision requires is certain to precede it at every firm.

@@ -43,9 +43,10 @@ class AsyncProducer(_base.BaseProducer):
         *,
         requires: Sequence[Requirement | str] = (),
         after: Sequence[MessageId | str | Cursor] = (),
+        readers: Sequence[str] | None = None,
         headers: Mapping[str, str] | None = None,
     ) -> AsyncPendingReceipt:
-        operation = self._native.publish(subject, payload, requires, after, headers)
+        operation = self._native.publish(subject, payload, requires, after, readers, headers)
         return AsyncPendingReceipt(await run_operation(operation))
 
     async def flush(self) -> None:
@@ -143,8 +144,10 @@ class AsyncClient(_base.BaseClient):
     async def get_message(self, id: MessageId | Requirement | str) -> Message:
         return await run_operation(self._native.get_message(id))
 
-    async def get_certificate(self, id: MessageId | Requirement | str) -> Certificate:
-        return await run_operation(self._native.get_certificate(id))
+    async def get_certificate(
+        self, id: MessageId | Requirement | str, *, disclose: bool = False
+    ) -> Certificate:
+        return await run_operation(self._native.get_certificate(id, disclose))
 
     async def get_evidence(self, node: int) -> str:
         return await run_operation(self._native.get_evidence(node))

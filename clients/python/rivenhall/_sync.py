@@ -47,13 +47,15 @@ class Producer(_base.BaseProducer):
         *,
         requires: Sequence[Requirement | str] = (),
         after: Sequence[MessageId | str | Cursor] = (),
+        readers: Sequence[str] | None = None,
         headers: Mapping[str, str] | None = None,
     ) -> PendingReceipt:
         """Queues a message under the next number, and waits only while the window is full.
 
+        With `readers`, only those firms and this one can read the payload.
         After an exception from a signal handler, `publish_count` tells whether it is queued.
         """
-        operation = self._native.publish(subject, payload, requires, after, headers)
+        operation = self._native.publish(subject, payload, requires, after, readers, headers)
         return PendingReceipt(operation.wait())
 
     def flush(self, timeout: float | None = None) -> None:
@@ -170,9 +172,14 @@ class Client(_base.BaseClient):
         """Returns a message by its ID or `FIRM/PRODUCER/NUMBER`, from a node's log or archive."""
         return self._native.get_message(id).wait()
 
-    def get_certificate(self, id: MessageId | Requirement | str) -> Certificate:
-        """Returns the verified certificate from the first node that has delivered the message."""
-        return self._native.get_certificate(id).wait()
+    def get_certificate(
+        self, id: MessageId | Requirement | str, *, disclose: bool = False
+    ) -> Certificate:
+        """Returns the verified certificate from the first node that has delivered the message.
+
+        With `disclose`, it includes the payload, or the key to this one private message.
+        """
+        return self._native.get_certificate(id, disclose).wait()
 
     def get_evidence(self, node: int) -> str:
         """Returns the verified proof that `node` equivocated, as JSON."""

@@ -243,10 +243,15 @@ impl Client {
         }))
     }
 
-    fn get_certificate(&self, id: MessageKey<'_>) -> PyResult<Operation> {
+    fn get_certificate(&self, id: MessageKey<'_>, disclose: bool) -> PyResult<Operation> {
         let (client, id) = (self.inner.clone(), id.to_key()?);
         Ok(Operation::spawn(self.runtime, async move {
-            Ok(Certificate(client.get_certificate(id).await.map_err(convert_error)?.into()))
+            if !disclose {
+                return Ok(client.get_certificate(id).await.map_err(convert_error)?.into());
+            }
+            let message = client.get_message(id).await.map_err(convert_error)?;
+            let document = client.disclose_message(&message).await.map_err(convert_error)?;
+            Certificate::open(document, client.committee())
         }))
     }
 

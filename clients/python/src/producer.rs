@@ -64,6 +64,7 @@ impl Producer {
         payload: PyBackedBytes,
         requires: Vec<TextOr<Bound<'_, Requirement>>>,
         after: Vec<Dependency<'_>>,
+        readers: Option<Vec<String>>,
         headers: Option<Bound<'_, PyMapping>>,
     ) -> PyResult<Operation> {
         // Copied: a runtime thread that drops a Python object takes a lock that a fork would inherit.
@@ -72,6 +73,7 @@ impl Producer {
             let pairs: Vec<(String, String)> = headers.items()?.extract()?;
             publication.headers = Headers::from_pairs(pairs).map_err(convert_error)?;
         }
+        publication.readers = readers;
         for requirement in requires {
             publication.requires.push(requirement.to_requirement()?);
         }
@@ -199,7 +201,7 @@ impl Receipt {
     /// `None` unless the producer has `request_certificates`.
     #[getter]
     fn certificate(&self) -> Option<Certificate> {
-        self.0.certificate.clone().map(Certificate)
+        self.0.certificate.as_deref().cloned().map(Certificate::from)
     }
 
     fn __repr__(&self) -> String {

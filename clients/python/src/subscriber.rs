@@ -183,7 +183,31 @@ impl Message {
         self.inner.timestamp()
     }
 
-    /// Each access returns a copy.
+    /// The sorted firms that can read a private message, with its sender. `None` if it is public.
+    #[getter]
+    fn readers(&self) -> Option<Vec<String>> {
+        self.inner.readers().map(<[_]>::to_vec)
+    }
+
+    /// `public`, `decrypted`, `not_reader`, `missing_key` or `rejected`.
+    #[getter]
+    fn access(&self) -> &'static str {
+        self.inner.access().code()
+    }
+
+    /// Why `access` is `rejected`.
+    #[getter]
+    fn rejection(&self) -> Option<String> {
+        self.inner.access().get_rejection().map(ToString::to_string)
+    }
+
+    /// What the fingerprint and the certificate cover: for a private message, its envelope.
+    #[getter]
+    fn certified_payload(&self) -> &[u8] {
+        self.inner.certified_payload()
+    }
+
+    /// The plaintext, if `access` is `public` or `decrypted`. Each access returns a copy.
     #[getter]
     fn payload(&self) -> &[u8] {
         self.inner.payload()

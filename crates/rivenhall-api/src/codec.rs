@@ -37,6 +37,8 @@ impl BoundedMessage for proto::GetMessageRequest {}
 impl BoundedMessage for proto::GetMessageResponse {}
 impl BoundedMessage for proto::GetCertificateRequest {}
 impl BoundedMessage for proto::GetCertificateResponse {}
+impl BoundedMessage for proto::GetEncryptionKeysRequest {}
+impl BoundedMessage for proto::GetEncryptionKeysResponse {}
 impl BoundedMessage for proto::GetEvidenceRequest {}
 impl BoundedMessage for proto::GetEvidenceResponse {}
 impl BoundedMessage for proto::GetProducerRequest {}

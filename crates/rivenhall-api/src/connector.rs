@@ -130,6 +130,11 @@ impl Connector {
         &self.profile.committee
     }
 
+    /// The path of the profile's private encryption keys.
+    pub fn keyring_path(&self) -> Option<&Path> {
+        self.profile.encryption_keys.as_deref()
+    }
+
     /// The firm of the client and of all its endpoints.
     pub fn firm(&self) -> &str {
         &self.firm

@@ -23,6 +23,9 @@ pub struct Profile {
     pub certificate: PathBuf,
     /// The client's private key in PEM format.
     pub key: PathBuf,
+    /// The firm's private encryption keys. Without them, the client reads no private message.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub encryption_keys: Option<PathBuf>,
     /// Nodes of the client's firm.
     pub endpoints: Vec<NodeEndpoint>,
 }
@@ -51,7 +54,8 @@ impl Profile {
         let path = path.as_ref();
         let mut profile: Self = load_toml(path)?;
         profile.validate_endpoints().map_err(|reason| FileError::new_invalid(path, reason))?;
-        for field in [&mut profile.committee, &mut profile.certificate, &mut profile.key] {
+        let fields = [&mut profile.committee, &mut profile.certificate, &mut profile.key];
+        for field in fields.into_iter().chain(&mut profile.encryption_keys) {
             *field = resolve_path(path, field);
         }
         for endpoint in &mut profile.endpoints {

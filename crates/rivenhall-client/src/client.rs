@@ -16,6 +16,7 @@ use tonic::{Response, Status};
 
 use crate::observed::ObservedCursor;
 use crate::pool::{ConnectionPool, Role};
+use crate::privacy::{Decryptor, Encryptor};
 use crate::selector::{NodeSelector, compute_deadline};
 use crate::{Error, NodeStatus, Producer, ProducerOptions, SubscribeOptions, Subscriber};
 
@@ -27,6 +28,8 @@ use crate::{Error, NodeStatus, Producer, ProducerOptions, SubscribeOptions, Subs
 pub struct Client {
     pub(crate) connector: Arc<Connector>,
     pub(crate) observed: ObservedCursor,
+    pub(crate) encryptor: Arc<Encryptor>,
+    pub(crate) decryptor: Arc<Decryptor>,
     pool: Arc<ConnectionPool>,
     /// The node that responded to the last unary call, at which the next call or stream starts.
     first_node: Arc<Mutex<NodeId>>,
@@ -41,7 +44,10 @@ impl Client {
         let connector = Arc::new(connector);
         let pool = ConnectionPool::new(connector.clone());
         let first_node = Mutex::new(connector.endpoints()[0].node).into();
-        let client = Self { connector, observed: ObservedCursor::default(), pool, first_node };
+        let decryptor = Decryptor::load(connector.firm(), connector.keyring_path());
+        let decryptor = decryptor.map_err(Arc::new).map_err(Error::Profile)?.into();
+        let (observed, encryptor) = Default::default();
+        let client = Self { connector, observed, encryptor, decryptor, pool, first_node };
         match client.call_any_node(Duration::ZERO, request_availability).await {
             Err(error) if !error.is_temporary() => return Err(error),
             Ok((_, status)) if status.decided_epoch > client.committee().epoch() => {

@@ -28,6 +28,7 @@ mod multiplexer;
 mod observed;
 mod outcome;
 mod pool;
+mod privacy;
 mod producer;
 mod publication;
 mod retention;
@@ -40,14 +41,16 @@ pub use consumer::Consumer;
 pub use error::Error;
 pub use lookups::NodeTime;
 pub use outcome::{Certified, Failure, FailureReason, Outcome, PendingOutcome, PublishError};
+pub use privacy::Access;
 pub use producer::{Producer, ProducerCounters, ProducerOptions};
 pub use publication::Publication;
 pub use rivenhall_api::Profile;
 pub use rivenhall_api::proto::{ConsumerStatus, GetStatusResponse as NodeStatus, RefusalReason};
+pub use rivenhall_envelope::{DisclosedCertificate, DisclosedContent, EnvelopeError};
 pub use rivenhall_protocol::{
-    Committee, ConsumerName, Cursor, Digest, EquivocationProof, Headers, InvalidInput,
-    MessageCertificate, MessageId, MessageKey, NodeId, ProducerName, Receipt, Requirement,
-    Sequence, SubjectPattern,
+    Committee, ConsumerName, Cursor, Digest, EncryptionKey, EquivocationProof, Headers,
+    InvalidInput, MessageCertificate, MessageId, MessageKey, NodeId, ProducerName, Receipt,
+    Requirement, Sequence, SubjectPattern,
 };
 pub use subscriber::{DeliveredMessage, SubscribeOptions, Subscriber};
 

@@ -15,6 +15,9 @@ use crate::pool::Role;
 use crate::subscriber::decode_batch;
 use crate::{Client, DeliveredMessage, Error};
 
+/// For the proof of the epoch that a private message names.
+const EPOCH_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// A time of the clock of the node that answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NodeTime {
@@ -42,7 +45,9 @@ impl Client {
         let (node, response) = self.call_for_stored_data(request_message).await?;
         let create_error = |cause| Error::new_invalid_response(node, cause);
         let cursor = self.decode_node_cursor(node, &response.cursor).await?;
-        let message = decode_message(response.batch, key).map_err(create_error)?;
+        let mut message = decode_message(response.batch, key).map_err(create_error)?;
+        (self.decrypt_messages(std::slice::from_mut(&mut message), EPOCH_TIMEOUT).await)
+            .map_err(|cause| Error::new_invalid_response(node, cause))?;
         self.observed.extend([message.id()]);
         Ok((message, cursor))
     }

@@ -78,6 +78,10 @@ pub enum FailureReason {
          message again first"
     )]
     SequenceReserved(u64),
+    /// The number is used, and the producer cannot read the original of its private message. The code
+    /// is `CANNOT_COMPARE`.
+    #[error("the number is used, and its message cannot be compared with this private one: {0}")]
+    CannotCompare(Error),
     /// No receipt arrived for `timeout`. `cause` is the last refusal or connection error.
     #[error("timed out after {timeout:?} without a receipt: {cause}")]
     Timeout { timeout: Duration, cause: Arc<FailureReason> },
@@ -94,6 +98,7 @@ impl FailureReason {
             Self::NodeRefusal { reason, .. } => get_refusal_code(*reason),
             Self::EarlierFailure(_) => "EARLIER_FAILURE",
             Self::SequenceReserved(_) => "SEQUENCE_RESERVED",
+            Self::CannotCompare(_) => "CANNOT_COMPARE",
             Self::Timeout { .. } => "TIMEOUT",
             Self::Connection(Error::InvalidResponse { .. }) => "INVALID_RESPONSE",
             Self::Connection(Error::Unavailable(_) | Error::Shutdown) => "UNAVAILABLE",

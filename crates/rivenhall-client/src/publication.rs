@@ -15,6 +15,9 @@ pub struct Publication {
     pub payload: Bytes,
     /// They count toward the limit on the payload.
     pub headers: Headers,
+    /// Makes the message private: only these firms and the sender's own can read the payload. An empty
+    /// list leaves only the sender's.
+    pub readers: Option<Vec<String>>,
     /// Messages that every node delivers first, even if the publishing node lies (D5).
     pub requires: Vec<Requirement>,
     /// Messages that the publishing node must have delivered first. Not part of the content, so a
@@ -29,6 +32,7 @@ impl Publication {
             subject,
             payload,
             headers: Headers::default(),
+            readers: None,
             requires: Vec::new(),
             after: Vec::new(),
         }
@@ -37,6 +41,11 @@ impl Publication {
     #[must_use]
     pub fn with_headers(self, headers: Headers) -> Self {
         Self { headers, ..self }
+    }
+
+    #[must_use]
+    pub fn with_readers(self, firms: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        Self { readers: Some(firms.into_iter().map(Into::into).collect()), ..self }
     }
 
     #[must_use]
@@ -64,7 +73,12 @@ impl Publication {
             .map(|entry| OVERHEAD_BYTES + entry.firm.len() + entry.producer.as_str().len());
         let header_bytes =
             self.headers.size_bytes() + self.headers.iter_all().count() * OVERHEAD_BYTES;
+        // The fixed fields, the sender's own entry and the mark are in the constant.
+        let count_envelope_bytes = |firms: &Vec<String>| {
+            3 * OVERHEAD_BYTES + firms.iter().map(|it| OVERHEAD_BYTES + it.len()).sum::<usize>()
+        };
         OVERHEAD_BYTES
+            + self.readers.as_ref().map_or(0, count_envelope_bytes)
             + self.subject.len()
             + self.payload.len()
             + header_bytes

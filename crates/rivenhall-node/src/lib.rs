@@ -14,6 +14,7 @@ mod check;
 mod client_certificates;
 mod config;
 mod connection_limits;
+mod encryption_key;
 mod engine;
 mod error;
 mod foreground;

@@ -15,6 +15,7 @@ use tokio_util::sync::DropGuard;
 use crate::archive::start_archiver;
 use crate::config::{ListenAddresses, NodeConfig};
 use crate::connection_limits::ConnectionLimits;
+use crate::encryption_key::follow_key_file;
 use crate::engine::{Engine, EngineHandle, Maintenance, Readiness};
 use crate::error::{NodeError, Result};
 use crate::grpc;
@@ -153,6 +154,8 @@ impl Node {
             "membership",
             follow_membership(engine.clone(), committee.clone(), trust.clone()),
         );
+        let (clients_path, firm) = (start_config.clients.clone(), committee.firm_name(node).into());
+        supervisor.spawn_service("keys", follow_key_file(clients_path, firm, engine.clone()));
         let monitor = Monitor::new(NodeContext {
             committee,
             node,

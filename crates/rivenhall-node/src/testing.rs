@@ -46,11 +46,19 @@ impl Cluster {
     }
 
     pub fn generate_with_size(node_count: usize, nodes_per_firm: usize, limits: Limits) -> Self {
+        Self::generate_with_plan(node_count, nodes_per_firm, |plan| plan.limits = limits)
+    }
+
+    pub fn generate_with_plan(
+        node_count: usize,
+        nodes_per_firm: usize,
+        edit_plan: impl FnOnce(&mut ClusterPlan),
+    ) -> Self {
         let directory = TempDir::new().unwrap();
         let ports = reserve_ports(node_count * PORTS_PER_NODE).unwrap();
         let mut plan =
             ClusterPlan::new_local(node_count, nodes_per_firm, ports.first_port()).unwrap();
-        plan.limits = limits;
+        edit_plan(&mut plan);
         let layout = generate_cluster(&plan, &directory.path().join("cluster")).unwrap();
         let (committee_file, committee) =
             CommitteeFile::load_with_committee(layout.committee_path()).unwrap();

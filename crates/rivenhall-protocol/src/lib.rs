@@ -9,6 +9,7 @@
 #![forbid(unsafe_code)]
 
 mod crypto;
+mod key_directory;
 mod membership;
 mod replica;
 mod state;
@@ -19,6 +20,8 @@ mod wire;
 
 pub use crypto::signed::{Hashed, Signed};
 pub use crypto::{Digest, PublicKey, Signature, SigningKey};
+pub use key_directory::proof::{DirectoryProof, KeyAttestation, KeyQuery};
+pub use key_directory::{DirectoryError, EncryptionKey, KeyVersions};
 pub use membership::ballot::{Approval, Approver, Ballot, Proposal, VerifiedBallot};
 pub use membership::change::{AddedFirm, AddedNode, Change, Seal};
 pub use membership::committee::{Committee, CommitteeError, Member, Role};
@@ -92,6 +95,7 @@ pub use types::warning::{LimitKind, LimitUsage, Warning};
 pub use wire::codec::{Encoded, deserialize_trailer};
 pub use wire::compact_ack::{AckDecoder, AckEncoder};
 pub use wire::datagram::{Packet, split_block_frame};
+pub use wire::directory_message::DirectoryMessage;
 pub use wire::governance_message::GovernanceMessage;
 pub use wire::link::{AckVersion, Feed, Lane, LinkUpdate, NodeLoad};
 pub use wire::parity::{BlockDecoder, BlockLayout};

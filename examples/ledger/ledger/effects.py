@@ -55,7 +55,7 @@ def _apply_message(connection: Connection, message: Message) -> list[Transfer]:
 def _record_message(
     connection: Connection, key: str, message: Message, rejection: str | None
 ) -> None:
-    content = message.subject, list(map(str, message.requires)), message.payload
+    content = message.subject, list(map(str, message.requires)), message.certified_payload
     connection.execute(
         "INSERT INTO instructions VALUES (%s, %s, %s, %s, %s, %s, %s)",
         (key, message.fingerprint, *content, rejection, str(message.id)),

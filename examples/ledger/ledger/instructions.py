@@ -56,6 +56,8 @@ def encode_payload(subject: str, *fields: str | int) -> bytes:
 
 
 def decode_instruction(message: Message) -> LimitChange | Order | Cancellation:
+    if message.readers is not None:
+        raise InvalidInstruction("expected a public message, which every firm can read")
     if message.producer.startswith("~"):
         raise InvalidInstruction("expected a named producer")
     fields = _split_payload(message.subject, message.payload)

@@ -40,6 +40,7 @@ impl Fixture {
                 nodes: nodes.collect(),
             },
             profile: Profile {
+                encryption_keys: None,
                 committee: "committee.toml".into(),
                 certificate: "client.crt".into(),
                 key: "client.key".into(),

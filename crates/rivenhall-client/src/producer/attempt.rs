@@ -325,8 +325,8 @@ impl Attempt<'_> {
         receipts: Vec<proto::Receipt>,
     ) -> Result<Vec<Certified>, Error> {
         let (client, name) = (self.shared.client.clone(), name.clone());
-        let publications: Vec<_> =
-            self.shared.window.lock().publications().take(results.len()).cloned().collect();
+        let drafts: Vec<_> =
+            self.shared.window.lock().drafts().take(results.len()).cloned().collect();
         let verification = tokio::task::spawn_blocking(move || {
             let mut results = results;
             let mut verifier = CertificateVerifier::new(client.committee());
@@ -336,8 +336,9 @@ impl Attempt<'_> {
                 let verified = (!encoding.is_empty())
                     .then(|| verify_certificate(encoding, &receipt.id.into(), &mut verifier))
                     .transpose()?;
-                let message = publications[index].to_message(&name, receipt.producer_sequence);
-                let expected = message.compute_fingerprint(client.firm());
+                let (firm, sequence) = (client.firm(), receipt.producer_sequence);
+                let publication = drafts[index].encode(firm, &name, sequence);
+                let expected = publication.to_message(&name, sequence).compute_fingerprint(firm);
                 if verified.as_ref().is_some_and(|it| it.fingerprint != expected)
                     || receipt.fingerprint != expected
                 {

@@ -2,7 +2,9 @@
 //! where and whether to send again, and `attempt` runs one Publish stream.
 
 mod attempt;
+mod comparison;
 mod congestion;
+mod draft;
 mod options;
 mod pacer;
 mod probe;
@@ -18,12 +20,13 @@ use parking_lot::Mutex;
 use rivenhall_protocol::ProducerName;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
+use self::draft::Draft;
 pub use self::options::ProducerOptions;
 use self::retry::RetryLoop;
 use self::window::Window;
 use crate::outcome::get_refusal_code;
 use crate::pool::Role;
-use crate::{Client, Error, Failure, PendingOutcome, Publication};
+use crate::{Client, Error, Failure, FailureReason, PendingOutcome, Publication};
 
 /// Numbers messages consecutively, and retries each under its number until it has an outcome.
 ///
@@ -74,17 +77,19 @@ impl Producer {
         Ok(Self { shared, capacity })
     }
 
-    /// Gives `publication` the next number and queues it. This waits only for space in the window;
-    /// await the result for the outcome.
+    /// Gives `publication` the next number and queues it. This waits only for space in the window,
+    /// and for the keys of a private message's readers; await the result for the outcome.
     ///
     /// Cancel-safe: a message is queued only if this future completes.
     pub async fn publish(&self, publication: Publication) -> PendingOutcome {
         let client = &self.shared.client;
-        client
-            .resolve_payload_limit(publication.payload.len() + publication.headers.size_bytes())
-            .await;
         client.resolve_sender(publication.after.iter().map(|id| id.sender.0.into()).max()).await;
         let mut size_bytes = publication.estimate_size_bytes();
+        let mut draft = Draft::from(publication);
+        if let Err(reason) = self.select_session(&mut draft).await {
+            return self.shared.window.lock().refuse_draft(&draft, reason);
+        }
+        client.resolve_payload_limit(draft.count_limited_bytes()).await;
         loop {
             let permit = self.acquire_capacity(size_bytes).await;
             let unix_time = get_unix_time();
@@ -93,11 +98,21 @@ impl Producer {
                 size_bytes = usize::MAX;
                 continue;
             }
-            let pending = window.push(publication, permit, unix_time);
+            let pending = window.push(draft, permit, unix_time);
             drop(window);
             self.shared.changed.notify_one();
             return pending;
         }
+    }
+
+    /// A stopped producer refuses the message anyway, so it does not wait for keys.
+    async fn select_session(&self, draft: &mut Draft) -> Result<(), FailureReason> {
+        let Some(readers) = &draft.publication.readers else { return Ok(()) };
+        if let Some(failure) = self.get_stop_failure() {
+            return Err(failure.reason);
+        }
+        let session = self.shared.client.get_session(readers, self.shared.options.timeout).await?;
+        Ok(draft.set_session(session)?)
     }
 
     /// Waits until every queued message has an outcome. Concurrent publishes wait meanwhile.

@@ -26,6 +26,8 @@ const OVERLOAD_FAILOVER_PROBABILITY: f64 = 0.25;
 /// The delay after `OVERLOADED` doubles this often until a receipt arrives.
 const MAX_OVERLOAD_DOUBLINGS: u32 = 3;
 
+const COMPARISON_RETRY_DELAY: Duration = Duration::from_millis(100);
+
 pub(super) struct RetryLoop {
     shared: Arc<Shared>,
     selector: NodeSelector,
@@ -135,6 +137,32 @@ impl RetryLoop {
             };
             let (failure, policy) = match Box::pin(attempt.run(stream)).await {
                 AttemptEnd::Idle => return Ok(()),
+                AttemptEnd::Refused(refusal)
+                    if refusal.reason() == RefusalReason::SequenceConflict =>
+                {
+                    let next_sequence = refusal.next_producer_sequence;
+                    match Box::pin(shared.compare_originals(next_sequence)).await {
+                        Ok(true) => {
+                            shared.window.lock().mark_uncompared(next_sequence);
+                            last_reason = None;
+                            continue;
+                        }
+                        Ok(false) => {
+                            (AttemptFailure::from_refusal(node, &refusal), RetryPolicy::Never)
+                        }
+                        Err(error) => {
+                            shared.window.lock().mark_uncompared(next_sequence);
+                            // The original may be accepted, and not delivered yet.
+                            let policy = match error {
+                                Error::Unavailable(_) | Error::NotFound(_) => {
+                                    RetryPolicy::UntilTimeout(COMPARISON_RETRY_DELAY)
+                                }
+                                _ => RetryPolicy::Never,
+                            };
+                            (AttemptFailure::new(FailureReason::CannotCompare(error)), policy)
+                        }
+                    }
+                }
                 AttemptEnd::Refused(refusal) => {
                     let failure = AttemptFailure::from_refusal(node, &refusal);
                     progress.last_refusal = Some(failure.reason.clone());

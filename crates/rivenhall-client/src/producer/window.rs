@@ -7,14 +7,15 @@ use std::time::Duration;
 
 use rand::{RngExt, rand_core::UnwrapErr, rngs::SysRng};
 use rivenhall_api::{encode_cursor, proto};
-use rivenhall_protocol::{
-    Cursor, Digest, Message, MessageId, NodeId, ProducerName, SharedCommittee,
-};
+use rivenhall_protocol::{Cursor, Digest, MessageId, NodeId, ProducerName, SharedCommittee};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::congestion::CongestionWindow;
+use super::draft::Draft;
 use super::{ProducerCounters, ProducerOptions};
-use crate::{Certified, Failure, FailureReason, Outcome, PendingOutcome, Publication};
+use crate::{
+    Certified, DeliveredMessage, Failure, FailureReason, Outcome, PendingOutcome, Publication,
+};
 
 /// A node spends as much on one request as on about this many bytes.
 const SMALL_REQUEST_BYTES: usize = 32 << 10;
@@ -51,8 +52,8 @@ pub(super) struct Window {
     unknown_below: u64,
     /// A node has refused numbers below this as used, without comparing their content.
     uncompared_below: u64,
-    /// The fingerprints of unknown messages, for the numbers that follow the last entry.
-    reserved_fingerprints: VecDeque<Digest>,
+    /// The contents of unknown messages, for the numbers that follow the last entry.
+    reserved_contents: VecDeque<Digest>,
     /// The contents of all messages that were reported as unknown. A repetition that lacks its
     /// original's name or number is recognized by its content alone.
     unknown_contents: BTreeSet<Digest>,
@@ -66,7 +67,7 @@ pub(super) struct Window {
 }
 
 struct Entry {
-    publication: Publication,
+    draft: Draft,
     outcome: oneshot::Sender<Outcome>,
     _capacity: OwnedSemaphorePermit,
 }
@@ -92,7 +93,7 @@ impl Window {
             sent_count: 0,
             unknown_below: 0,
             uncompared_below: 0,
-            reserved_fingerprints: VecDeque::new(),
+            reserved_contents: VecDeque::new(),
             unknown_contents: BTreeSet::new(),
             last_receipt_id: None,
             stop_failure: None,
@@ -131,7 +132,7 @@ impl Window {
     pub(super) fn is_request_small(&self) -> bool {
         let mut size_bytes = 0;
         self.entries.range(self.in_flight_count..).all(|entry| {
-            size_bytes += entry.publication.estimate_size_bytes();
+            size_bytes += entry.draft.publication.estimate_size_bytes();
             size_bytes < SMALL_REQUEST_BYTES
         })
     }
@@ -143,17 +144,38 @@ impl Window {
 
     /// In order, from `first_sequence` on.
     pub(super) fn publications(&self) -> impl Iterator<Item = &Publication> {
-        self.entries.iter().map(|entry| &entry.publication)
+        self.drafts().map(|draft| &draft.publication)
+    }
+
+    pub(super) fn drafts(&self) -> impl Iterator<Item = &Draft> {
+        self.entries.iter().map(|entry| &entry.draft)
+    }
+
+    /// The numbers of the private messages that may be retries. The first number is known to be used.
+    pub(super) fn list_uncompared_sequences(&self, next_free_sequence: u64) -> Vec<u64> {
+        let sequences = self.first_sequence..next_free_sequence.max(self.first_sequence + 1);
+        sequences.zip(self.drafts()).filter(|it| it.1.needs_comparison()).map(|it| it.0).collect()
+    }
+
+    /// [`Draft::adopt_original`], between attempts.
+    pub(super) fn adopt_original(&mut self, sequence: u64, original: &DeliveredMessage) -> bool {
+        self.entries[(sequence - self.first_sequence) as usize].draft.adopt_original(original)
+    }
+
+    /// The first number and those below `next_free_sequence` are used, perhaps for the same content.
+    pub(super) fn mark_uncompared(&mut self, next_free_sequence: u64) {
+        let end_sequence = next_free_sequence.max(self.first_sequence + 1);
+        self.uncompared_below = self.uncompared_below.max(end_sequence);
     }
 
     pub(super) fn is_name_overdue(&self, unix_time: Duration) -> bool {
         self.name_creation_time.is_some_and(|time| time + NAME_OVERDUE_AGE <= unix_time)
     }
 
-    /// Queues `publication` under the next number, or fails it and stops the producer.
+    /// Queues `draft` under the next number, or fails it and stops the producer.
     pub(super) fn push(
         &mut self,
-        publication: Publication,
+        draft: Draft,
         capacity: OwnedSemaphorePermit,
         unix_time: Duration,
     ) -> PendingOutcome {
@@ -162,46 +184,39 @@ impl Window {
         if is_due && self.is_empty() && !self.is_stopped() {
             self.renew_name(unix_time);
         }
-        let (outcome, receiver) = oneshot::channel();
-        let producer_sequence = match self.assign_sequence(&publication) {
-            Ok(sequence) => {
-                self.entries.push_back(Entry { publication, outcome, _capacity: capacity });
-                Some(sequence)
-            }
-            Err(failure) => {
-                let is_unknown = self.has_unknown_content(&publication);
-                let to_outcome = if is_unknown { Outcome::Unknown } else { Outcome::Refused };
-                self.report_outcome(outcome, to_outcome(failure));
-                None
-            }
-        };
-        PendingOutcome { receiver, producer_sequence }
-    }
-
-    fn assign_sequence(&mut self, publication: &Publication) -> Result<u64, Failure> {
-        if let Some(failure) = &self.stop_failure {
-            return Err(failure.clone());
-        }
         let sequence = self.first_sequence + self.entries.len() as u64;
-        if let Err(reason) = self.validate_publication(publication, sequence) {
-            let failure = Failure { reason, expected_sequence: sequence };
-            self.stop_after(&failure);
-            return Err(failure);
+        if let Err(reason) = self.validate_draft(&draft, sequence) {
+            return self.refuse_draft(&draft, reason);
         }
-        self.reserved_fingerprints.pop_front();
-        Ok(sequence)
+        self.reserved_contents.pop_front();
+        let (outcome, receiver) = oneshot::channel();
+        self.entries.push_back(Entry { draft, outcome, _capacity: capacity });
+        PendingOutcome { receiver, producer_sequence: Some(sequence) }
     }
 
-    fn validate_publication(
-        &self,
-        publication: &Publication,
-        sequence: u64,
-    ) -> Result<(), FailureReason> {
-        let message = publication.to_message(&self.name, sequence);
-        message.validate_publish(&self.committee)?;
-        publication.after.iter().copied().collect::<Cursor>().validate(&self.committee)?;
-        match self.reserved_fingerprints.front() {
-            Some(&expected) if message.compute_fingerprint(&self.firm) != expected => {
+    /// Fails `draft` without giving it a number, and stops the producer.
+    pub(super) fn refuse_draft(&mut self, draft: &Draft, reason: FailureReason) -> PendingOutcome {
+        let failure = self.stop_failure.clone().unwrap_or_else(|| {
+            let expected_sequence = self.first_sequence + self.entries.len() as u64;
+            let failure = Failure { reason, expected_sequence };
+            self.stop_after(&failure);
+            failure
+        });
+        let (outcome, receiver) = oneshot::channel();
+        let is_unknown = self.has_unknown_content(draft);
+        let to_outcome = if is_unknown { Outcome::Unknown } else { Outcome::Refused };
+        self.report_outcome(outcome, to_outcome(failure));
+        PendingOutcome { receiver, producer_sequence: None }
+    }
+
+    fn validate_draft(&self, draft: &Draft, sequence: u64) -> Result<(), FailureReason> {
+        if let Some(failure) = &self.stop_failure {
+            return Err(failure.reason.clone());
+        }
+        draft.validate(&self.name, sequence, &self.committee)?;
+        draft.publication.after.iter().copied().collect::<Cursor>().validate(&self.committee)?;
+        match self.reserved_contents.front() {
+            Some(&expected) if self.hash_content(draft) != expected => {
                 Err(FailureReason::SequenceReserved(sequence))
             }
             _ => Ok(()),
@@ -220,7 +235,11 @@ impl Window {
         after.extend(self.last_receipt_id.filter(|_| self.first_sequence == 1));
         let (mut messages, mut size_bytes) = (Vec::new(), 0);
         let max_bytes = TARGET_REQUEST_BYTES.min(self.congestion.get_free_bytes());
-        for Entry { publication, .. } in self.entries.range(self.in_flight_count..) {
+        let sequences = self.first_sequence + self.in_flight_count as u64..;
+        for (sequence, Entry { draft, .. }) in
+            sequences.zip(self.entries.range(self.in_flight_count..))
+        {
+            let publication = &draft.publication;
             size_bytes += publication.estimate_size_bytes();
             // `after` applies to a whole request, and an ID that may never exist must not get the
             // preceding messages refused.
@@ -230,7 +249,7 @@ impl Window {
                 break;
             }
             after.extend(publication.after.iter().copied());
-            messages.push(publication.to_proto());
+            messages.push(draft.encode(&self.firm, &self.name, sequence).to_proto());
             self.congestion.handle_sent(publication.estimate_size_bytes());
         }
         let start_index = self.in_flight_count;
@@ -253,7 +272,7 @@ impl Window {
         self.sent_count -= results.len();
         for certified in results {
             let entry = self.entries.pop_front().expect("each message in flight has an entry");
-            self.congestion.handle_certified(entry.publication.estimate_size_bytes());
+            self.congestion.handle_certified(entry.draft.publication.estimate_size_bytes());
             self.last_receipt_id = Some(certified.receipt.id);
             self.report_outcome(entry.outcome, Outcome::Certified(certified));
         }
@@ -304,14 +323,12 @@ impl Window {
             .unwrap_or(self.first_sequence);
         let failure = Failure { reason, expected_sequence };
         let later_failure = self.stop_after(&failure).clone();
-        let (mut fingerprints, mut contents) = (VecDeque::new(), Vec::new());
+        let mut contents = VecDeque::new();
         for (sequence, entry) in (self.first_sequence..).zip(std::mem::take(&mut self.entries)) {
             let outcome = if sequence < self.unknown_below {
-                let message = entry.publication.to_message(&self.name, sequence);
-                fingerprints.push_back(message.compute_fingerprint(&self.firm));
-                contents.push(self.hash_content(&entry.publication));
+                contents.push_back(self.hash_content(&entry.draft));
                 Outcome::Unknown(failure.clone())
-            } else if !self.name.is_named() && self.has_unknown_content(&entry.publication) {
+            } else if !self.name.is_named() && self.has_unknown_content(&entry.draft) {
                 Outcome::Unknown(failure.clone())
             } else if sequence == self.first_sequence {
                 Outcome::Refused(failure.clone())
@@ -320,19 +337,18 @@ impl Window {
             };
             self.report_outcome(entry.outcome, outcome);
         }
-        fingerprints.append(&mut self.reserved_fingerprints);
-        self.reserved_fingerprints = fingerprints;
-        self.unknown_contents.extend(contents);
+        self.unknown_contents.extend(&contents);
+        contents.append(&mut self.reserved_contents);
+        self.reserved_contents = contents;
         self.sent_count = 0;
     }
 
-    fn has_unknown_content(&self, publication: &Publication) -> bool {
-        self.unknown_contents.contains(&self.hash_content(publication))
+    fn has_unknown_content(&self, draft: &Draft) -> bool {
+        self.unknown_contents.contains(&self.hash_content(draft))
     }
 
-    fn hash_content(&self, publication: &Publication) -> Digest {
-        Message { producer: "", ..publication.to_message(&self.name, 0) }
-            .compute_fingerprint(&self.firm)
+    fn hash_content(&self, draft: &Draft) -> Digest {
+        draft.hash_content(&self.firm, &self.name)
     }
 
     /// Requires an empty window. Returns the next number.
@@ -377,7 +393,7 @@ impl Window {
         self.name_creation_time = Some(unix_time);
         self.first_sequence = 1;
         (self.unknown_below, self.uncompared_below) = (0, 0);
-        self.reserved_fingerprints.clear();
+        self.reserved_contents.clear();
     }
 
     fn report_outcome(&mut self, sender: oneshot::Sender<Outcome>, outcome: Outcome) {

@@ -26,7 +26,7 @@ fn create_window(options: &ProducerOptions) -> Window {
 
 fn push_payload(window: &mut Window, payload: Vec<u8>, unix_time: Duration) -> PendingOutcome {
     let permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
-    window.push(Publication::new("orders", payload), permit, unix_time)
+    window.push(Publication::new("orders", payload).into(), permit, unix_time)
 }
 
 fn certify_first(window: &mut Window) {

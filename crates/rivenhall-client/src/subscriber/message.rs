@@ -10,6 +10,9 @@ use rivenhall_protocol::{
     Requirement, Sequence,
 };
 
+use crate::Access;
+use crate::privacy::PrivateContent;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DeliveredMessage {
     id: MessageId,
@@ -22,6 +25,8 @@ pub struct DeliveredMessage {
     headers: Headers,
     payload: Bytes,
     timestamp_unix_ms: u64,
+    /// Set by `Client::decrypt_messages`.
+    pub(crate) private: Option<Box<PrivateContent>>,
 }
 
 impl DeliveredMessage {
@@ -44,6 +49,7 @@ impl DeliveredMessage {
             requires: requires.collect::<Result<_, _>>()?,
             headers: Headers::from_all_pairs(message.headers)?,
             payload: message.payload,
+            private: None,
             timestamp_unix_ms,
         })
     }
@@ -100,8 +106,24 @@ impl DeliveredMessage {
         (unix_ms > 0).then(|| UNIX_EPOCH + Duration::from_millis(unix_ms))
     }
 
-    /// Shares the buffer of the whole response. Copy a payload that you keep for long.
+    /// The plaintext, if [`Self::access`] is readable. Otherwise it is empty, or the envelope for a
+    /// profile without `encryption_keys`. A public payload shares the buffer of the whole response, so
+    /// copy one that you keep for long.
     pub fn payload(&self) -> &Bytes {
+        self.private.as_ref().map_or(&self.payload, |content| &content.payload)
+    }
+
+    pub fn access(&self) -> &Access {
+        self.private.as_ref().map_or(&Access::Public, |content| &content.access)
+    }
+
+    /// The sorted firms that can read a private message, with its sender. `None` if it is public.
+    pub fn readers(&self) -> Option<&[String]> {
+        self.private.as_ref().map(|content| &*content.readers)
+    }
+
+    /// What the fingerprint and the certificate cover: for a private message, its envelope.
+    pub fn certified_payload(&self) -> &Bytes {
         &self.payload
     }
 }
@@ -162,6 +184,7 @@ fn decode_run(
             requires: requires.collect::<Result<_, _>>()?,
             headers: message.headers.to_shared(&encoding),
             payload: encoding.slice_ref(message.payload),
+            private: None,
             timestamp_unix_ms,
         });
     }

@@ -246,7 +246,9 @@ impl SubscriptionStream {
             }
             let is_healthy = response.ready && response.waiting_for.is_none();
             client.resolve_sender(response.batches.iter().map(|batch| batch.sender).max()).await;
-            let (messages, batch_ends) = (self.decode_response(response))
+            let (mut messages, batch_ends) = (self.decode_response(response))
+                .map_err(|cause| Error::new_invalid_response(endpoint.node, cause))?;
+            (client.decrypt_messages(&mut messages, self.options.timeout).await)
                 .map_err(|cause| Error::new_invalid_response(endpoint.node, cause))?;
             self.options.from_earliest &= messages.is_empty();
             if !batch_ends.is_empty() {
@@ -361,7 +363,8 @@ impl SubscriptionStream {
     }
 
     async fn queue_messages(&self, messages: Vec<DeliveredMessage>, batch_ends: Vec<BatchEnd>) {
-        let payload_bytes: usize = messages.iter().map(|message| message.payload().len()).sum();
+        let payload_bytes: usize =
+            messages.iter().map(|message| message.certified_payload().len()).sum();
         let size_bytes = payload_bytes + (1 + messages.len() + batch_ends.len()) * ENTRY_BYTES;
         // Any two responses fit, so that one is decoded while the application processes another.
         let permit_count = size_bytes.min(MAX_QUEUED_BYTES / 2) as u32;

@@ -8,6 +8,7 @@ mod freshness;
 mod links;
 mod outcomes;
 mod overload;
+mod privacy;
 mod publishing;
 mod retries;
 mod scripted;

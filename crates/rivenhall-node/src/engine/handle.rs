@@ -15,6 +15,7 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::Instant;
 
 use super::consumers::ConsumerRequest;
+use super::key_directory::DirectoryRequest;
 use crate::metrics::Metrics;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -104,6 +105,7 @@ pub(super) enum Request {
     Drain,
     Inspect(Box<dyn FnOnce(&Replica) + Send>),
     Consumer(ConsumerRequest),
+    Directory(DirectoryRequest),
 }
 
 pub(super) enum SessionSignal {

@@ -5,6 +5,7 @@
 
 mod consumers;
 mod handle;
+mod key_directory;
 mod log;
 mod maintenance;
 mod queries;
@@ -33,6 +34,7 @@ pub(crate) use self::consumers::ConsumerList;
 use self::consumers::PendingCommits;
 use self::handle::{ClientInputs, Request, SessionSignal};
 pub(crate) use self::handle::{EngineHandle, EngineStopped, Readiness, Session};
+use self::key_directory::PendingProofs;
 use self::log::Log;
 pub(crate) use self::maintenance::Maintenance;
 use self::queries::QueryRunner;
@@ -61,6 +63,7 @@ pub(crate) struct Engine {
     client_inputs: ClientInputs,
     sessions: HashMap<SessionId, mpsc::Sender<SessionEvent>>,
     commits: PendingCommits,
+    proofs: PendingProofs,
     peer_inputs: PeerInputs,
     /// While the log is busy, a frame counts against its peer's byte share until it is durable.
     unsynced_frames: VecDeque<(LogIndex, OwnedSemaphorePermit)>,
@@ -102,6 +105,7 @@ impl Engine {
             client_inputs,
             sessions: HashMap::new(),
             commits: PendingCommits::default(),
+            proofs: PendingProofs::default(),
             peer_inputs,
             unsynced_frames: VecDeque::new(),
             peers: Vec::new(),
@@ -159,6 +163,7 @@ impl Engine {
             let commit_deadline = self.log.submit_records(&mut self.replica);
             self.route_outputs();
             let stall_deadline = self.log.show_unsynced(&mut self.replica, &self.store);
+            self.proofs.send_proofs(&mut self.replica);
             self.publish_readiness();
 
             let deadline = self.clock_origin + self.replica.poll_timeout();
@@ -257,6 +262,7 @@ impl Engine {
                 self.replica.handle_overflow(session, producer, first_number);
             }
             Request::Consumer(request) => self.commits.handle_request(request, &mut self.replica),
+            Request::Directory(request) => self.proofs.handle_request(request, &mut self.replica),
             Request::Drain => self.replica.start_drain(),
             Request::Endorsements(request, reply) => {
                 _ = reply

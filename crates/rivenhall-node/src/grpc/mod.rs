@@ -13,6 +13,7 @@ mod connection;
 mod consumers;
 mod deliveries;
 mod dispatcher;
+mod encryption;
 mod filter_budget;
 mod frame;
 mod governance;

@@ -198,7 +198,8 @@ impl Router {
             | Method::Settle
             | Method::SubmitApprovals => None,
             // Every producer of a slow node asks for the status, and fails over if that is slow too.
-            Method::GetStatus => Some(
+            // The proof of the keys is smaller than a status, and waits for a quorum.
+            Method::GetStatus | Method::GetEncryptionKeys => Some(
                 sender.reserve_bytes(self.service.committee.size() * STATUS_BYTES_PER_NODE).await,
             ),
             _ => Some(sender.reserve_bytes(self.service.get_max_response_bytes()).await),

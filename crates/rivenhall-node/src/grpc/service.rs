@@ -16,7 +16,7 @@ use tonic::{Request, Response, Status};
 use super::admission::Admission;
 use super::authorization::Caller;
 use super::dispatcher::Dispatcher;
-use super::{TARGET_RESPONSE_BYTES, consumers, governance, retention};
+use super::{TARGET_RESPONSE_BYTES, consumers, encryption, governance, retention};
 use crate::engine::{EngineHandle, EngineStopped};
 use crate::monitor::Monitor;
 use crate::supervisor::Supervisor;
@@ -157,6 +157,13 @@ impl BroadcastService for NodeService {
         let client = &Caller::from_extensions(request.extensions()).name;
         tracing::warn!(%client, "an operator has settled this node's recovery");
         Ok(Response::new(proto::SettleResponse {}))
+    }
+
+    async fn get_encryption_keys(
+        &self,
+        request: Request<proto::GetEncryptionKeysRequest>,
+    ) -> Result<Response<proto::GetEncryptionKeysResponse>, Status> {
+        encryption::get_encryption_keys(self, request.into_inner()).await.map(Response::new)
     }
 
     async fn get_governance(

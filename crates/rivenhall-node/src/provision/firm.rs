@@ -209,7 +209,9 @@ impl FirmDirectory {
             return Err(InvalidInput::new("firm directory", self.path.display(), rule).into());
         }
         let committee = Path::new("..").join(committee);
-        let profile = Profile { committee, ..create_profile(Path::new(""), endpoints) };
+        let encryption_keys = self.find_keyring(Path::new(".."));
+        let profile =
+            Profile { committee, encryption_keys, ..create_profile(Path::new(""), endpoints) };
         profile
             .validate_endpoints()
             .map_err(|reason| FileError::new_invalid(&self.path.join(ENDPOINTS_FILE), reason))?;
@@ -330,5 +332,11 @@ pub(super) fn create_node_config(
 /// `credential_directory` is relative to the profile's directory.
 pub(super) fn create_profile(credential_directory: &Path, endpoints: Vec<NodeEndpoint>) -> Profile {
     let TlsFiles { certificate, key } = get_credential_paths(credential_directory.join("client"));
-    Profile { committee: RELATIVE_COMMITTEE_PATH.into(), certificate, key, endpoints }
+    Profile {
+        committee: RELATIVE_COMMITTEE_PATH.into(),
+        certificate,
+        key,
+        encryption_keys: None,
+        endpoints,
+    }
 }

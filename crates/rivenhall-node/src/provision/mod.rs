@@ -4,6 +4,7 @@
 //! Every path inside the generated files is relative, so a directory can be moved or copied.
 
 mod authority;
+mod encryption;
 mod files;
 mod firm;
 mod governance;
@@ -14,7 +15,7 @@ mod ports;
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use rivenhall_api::NodeEndpoint;
+use rivenhall_api::{NodeEndpoint, Profile};
 
 use self::files::{PRIVATE_MODE, write_toml};
 pub use self::firm::FirmDirectory;
@@ -53,6 +54,13 @@ fn generate_firm(plan: &ClusterPlan, layout: &ClusterLayout, name: &str) -> Resu
     let relative_path = relative_layout.firm_directory(name);
     let firm = FirmDirectory::create(&path, name, relative_layout.committee_path())?;
     firm.generate_governance_key(false, None)?;
+    if plan.has_encryption_keys {
+        firm.generate_encryption_key()?;
+    }
+    let create_profile = |endpoints| Profile {
+        encryption_keys: firm.find_keyring(&relative_path),
+        ..create_profile(&relative_path, endpoints)
+    };
     let mut endpoints = Vec::new();
     for (node, node_plan) in plan.enumerate_nodes().filter(|(_, entry)| entry.firm == name) {
         let config = create_node_config(
@@ -64,15 +72,11 @@ fn generate_firm(plan: &ClusterPlan, layout: &ClusterLayout, name: &str) -> Resu
         );
         firm.write_node(&layout.node_directory(node), node_plan, &config, None)?;
         let endpoint = NodeEndpoint { node, address: node_plan.grpc_address.clone() };
-        let profile = create_profile(&relative_path, vec![endpoint.clone()]);
+        let profile = create_profile(vec![endpoint.clone()]);
         endpoints.push(endpoint);
         write_toml(&layout.node_profile_path(node), &profile, PRIVATE_MODE)?;
     }
-    write_toml(
-        &layout.firm_profile_path(name),
-        &create_profile(&relative_path, endpoints),
-        PRIVATE_MODE,
-    )?;
+    write_toml(&layout.firm_profile_path(name), &create_profile(endpoints), PRIVATE_MODE)?;
     let client: ClientName = "default".parse()?;
     let clients = [(client.clone(), ClientEntry::new_unrestricted())].into();
     firm.write_client(&path, &client, clients, get_distant_expiry())?;

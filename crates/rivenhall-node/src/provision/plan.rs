@@ -20,6 +20,8 @@ pub struct ClusterPlan {
     pub limits: Limits,
     pub storage: StorageConfig,
     pub protocol: ProtocolConfig,
+    /// Whether each firm gets an encryption key, which all of its profiles can use.
+    pub has_encryption_keys: bool,
 }
 
 #[derive(Clone, Debug)]

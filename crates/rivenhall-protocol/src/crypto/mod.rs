@@ -29,9 +29,14 @@ impl Domain {
     pub(crate) const CHUNK: Self = Self::new("rivenhall/1/chunk");
     pub(crate) const COMMITTEE: Self = Self::new("rivenhall/1/committee");
     pub(crate) const CURSOR: Self = Self::new("rivenhall/1/cursor");
+    pub(crate) const ENCRYPTION_KEY: Self = Self::new("rivenhall/1/encryption-key");
     pub(crate) const ENDORSEMENT: Self = Self::new("rivenhall/1/endorsement");
     pub(crate) const FINGERPRINT: Self = Self::new("rivenhall/1/fingerprint");
     pub(crate) const HEADER: Self = Self::new("rivenhall/1/header");
+    pub(crate) const KEY_ATTESTATION: Self = Self::new("rivenhall/1/key-attestation");
+    pub(crate) const KEY_DIRECTORY: Self = Self::new("rivenhall/1/key-directory");
+    pub(crate) const KEY_NONCES: Self = Self::new("rivenhall/1/key-nonces");
+    pub(crate) const KEY_QUERY: Self = Self::new("rivenhall/1/key-query");
     pub(crate) const MERKLE_NODE: Self = Self::new("rivenhall/1/merkle-node");
     pub(crate) const MESSAGE_LEAF: Self = Self::new("rivenhall/1/message-leaf");
     pub(crate) const MESSAGE_SALT: Self = Self::new("rivenhall/1/message-salt");

@@ -1,6 +1,7 @@
 //! Why a proposal, an approval or a succession is refused.
 
 use crate::crypto::{Digest, PublicKey};
+use crate::key_directory::DirectoryError;
 use crate::membership::ballot::Approver;
 use crate::membership::committee::CommitteeError;
 use crate::types::error::{InvalidInput, PeerFault};
@@ -33,6 +34,8 @@ pub enum GovernanceError {
     Membership(#[from] MembershipError),
     #[error(transparent)]
     Committee(#[from] CommitteeError),
+    #[error(transparent)]
+    Directory(#[from] DirectoryError),
     #[error("the proposal has protocol_version {actual}; expected one above the current {current}")]
     ProtocolVersion { actual: u32, current: u32 },
     #[error(

@@ -10,6 +10,7 @@ mod diagnosis;
 mod dissemination;
 mod epochs;
 mod freshness;
+mod key_exchange;
 mod outbox;
 mod peers;
 mod probes;
@@ -39,6 +40,7 @@ use self::dissemination::Disseminator;
 use self::epochs::{Endorser, Gossip};
 use self::freshness::FreshnessTracker;
 pub use self::freshness::{Freshness, Staleness};
+use self::key_exchange::KeyExchange;
 use self::outbox::Outbox;
 use self::peers::{Peers, Topology};
 use self::publish::batcher::Batcher;
@@ -50,8 +52,10 @@ pub use self::status::{BufferUsage, StatusView};
 use self::takeover::{Demand, Takeovers};
 use self::timing::TimingConfig;
 use self::view::View;
-use crate::crypto::SigningKey;
 use crate::crypto::signed::Signed;
+use crate::crypto::{Digest, SigningKey};
+use crate::key_directory::proof::DirectoryProof;
+use crate::key_directory::{DirectoryError, EncryptionKey};
 use crate::membership::ballot::VerifiedBallot;
 use crate::membership::committee::Committee;
 use crate::membership::error::GovernanceError;
@@ -120,6 +124,7 @@ pub struct Replica {
     freshness: FreshnessTracker,
     gossip: Gossip,
     endorser: Endorser,
+    key_exchange: KeyExchange,
     traffic: TrafficCounters,
     /// The latest and the entered epoch that the components know.
     followed_epochs: Option<(u64, u64)>,
@@ -158,6 +163,7 @@ impl Replica {
             freshness: FreshnessTracker::new(nonce),
             gossip: Gossip::default(),
             endorser: Endorser::default(),
+            key_exchange: KeyExchange::default(),
             traffic: TrafficCounters::default(),
             followed_epochs: None,
             timeout: None,
@@ -260,6 +266,12 @@ impl Replica {
         if let PeerMessage::DiskCapacity(capacity_bytes) = message {
             self.retention.producer_quota.handle_notice(peer, capacity_bytes);
             return self.update_producer_limit();
+        }
+        if let PeerMessage::Governance(message) = &message
+            && let GovernanceMessage::Directory(message) = &**message
+        {
+            let key = self.recovery.can_sign().then_some(&self.key);
+            return self.key_exchange.handle_message(now, peer, message, key, state, outbox);
         }
         if let PeerMessage::Link(update) = message {
             self.peers[peer].load = update.load;
@@ -401,6 +413,7 @@ impl Replica {
         let ack = self.tally.get_newest_ack(self.state.node()).cloned().map(PeerMessage::Ack);
         self.recovery.handle_connected(peer, &mut self.outbox);
         epochs::send_ballots(peer, &self.state, &mut self.outbox);
+        key_exchange::send_summary(peer, &self.state, &mut self.outbox);
         for outgoing in batches.chain(ack.map(Outgoing::Message)) {
             self.outbox.push_output(Output::Send(peer, outgoing));
         }
@@ -644,6 +657,21 @@ impl Replica {
         })
     }
 
+    /// E1: stores `key` and tells every peer, unless this node has its version. Returns whether it is new.
+    pub fn publish_encryption_key(&mut self, key: &EncryptionKey) -> Result<bool, DirectoryError> {
+        key_exchange::publish_key(key, &mut self.state, &mut self.outbox)
+    }
+
+    /// E2: [`Self::poll_directory_proof`] returns a proof for `nonce`, if a quorum responds.
+    pub fn request_directory_proof(&mut self, nonce: Digest) {
+        self.key_exchange.insert_nonce(nonce);
+    }
+
+    /// Call it after each [`Self::advance`].
+    pub fn poll_directory_proof(&mut self) -> Option<DirectoryProof> {
+        self.key_exchange.proof.take()
+    }
+
     /// Does the work that the inputs and the time allow. Call it after each group of inputs, and
     /// at [`Self::poll_timeout`].
     pub fn advance(&mut self, now: Duration) {
@@ -705,6 +733,8 @@ impl Replica {
             self.snapshots.handle_current();
         }
         self.batcher.handle_probe_time(now, self.freshness.prober.confirmed_at);
+        let key = self.recovery.can_sign().then_some(&self.key);
+        self.key_exchange.advance(now, key, &self.state, &mut self.outbox);
         let acker = self.recovery.can_sign().then_some(self.acker.timeout);
         let timeouts = [
             self.timeout,
@@ -719,6 +749,7 @@ impl Replica {
             self.peers.get_timeout(),
             self.snapshots.get_timeout(),
             self.gossip.get_timeout(),
+            self.key_exchange.get_timeout(),
             Some(self.freshness.get_timeout()),
         ];
         self.timeout = timeouts.into_iter().flatten().min();

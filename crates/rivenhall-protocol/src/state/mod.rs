@@ -36,6 +36,7 @@ use self::recovery::RecoveryState;
 use self::release::Release;
 use self::settlement::UnsettledChains;
 use self::writers::WriterState;
+use crate::key_directory::KeyDirectory;
 use crate::membership::committee::Committee;
 use crate::types::certificate::VerifiedCertificate;
 use crate::types::chain_vector::Position;
@@ -70,6 +71,7 @@ pub struct DurableState {
     max_legacy_heights: Option<Position>,
     governance: GovernanceState,
     epochs: EpochState,
+    key_directory: KeyDirectory,
     /// D3: not durable, because a pending batch repeats its search after a restart.
     new_searches: Vec<CopySearch>,
 }
@@ -96,6 +98,7 @@ impl DurableState {
             max_legacy_heights: None,
             governance: GovernanceState::default(),
             epochs: EpochState { entered_epoch: committee.epoch(), ..EpochState::default() },
+            key_directory: KeyDirectory::default(),
             new_searches: Vec::new(),
             committee,
         }
@@ -121,6 +124,7 @@ impl DurableState {
             max_legacy_heights,
             governance,
             epochs,
+            key_directory,
         } = self;
         codec::encode(&(
             CHECKPOINT_MARKER,
@@ -129,6 +133,7 @@ impl DurableState {
             (&recovery.witnessed_forks, max_legacy_heights, writers),
             (owners, pending_transfers),
             (governance, epochs, committee.list_successions()),
+            key_directory,
         ))
     }
 
@@ -157,6 +162,7 @@ impl DurableState {
             max_legacy_heights: None,
             governance: GovernanceState::default(),
             epochs: EpochState::default(),
+            key_directory: KeyDirectory::default(),
             new_searches: Vec::new(),
         };
         if unmarked.is_some() {
@@ -172,6 +178,7 @@ impl DurableState {
                 max_legacy_heights,
                 owners,
                 pending_transfers,
+                key_directory,
                 ..
             } = &mut state;
             let successions: Vec<_>;
@@ -180,6 +187,7 @@ impl DurableState {
                 (recovery.witnessed_forks, *max_legacy_heights, *writers),
                 (*owners, *pending_transfers),
                 (*governance, *epochs, successions),
+                *key_directory,
             ) = codec::decode(trailer)?;
             for succession in successions.iter().skip(state.committee.epoch() as usize) {
                 state.committee = state.committee.apply_succession(succession);
@@ -260,6 +268,7 @@ impl DurableState {
             Record::Hold(change) => self.release.apply_change(change),
             Record::DiskLoss => self.apply_disk_loss(),
             Record::Governance(record) => self.apply_governance(record),
+            Record::EncryptionKey(key) => self.key_directory.insert_key(key, &self.committee),
             Record::Recovery(record) => self.apply_recovery(record),
         }
     }
@@ -351,6 +360,10 @@ impl DurableState {
     /// The peers that this node retains data for.
     pub(crate) fn list_holding_peers(&self) -> impl Iterator<Item = NodeId> {
         self.committee.voter_ids().filter(|&peer| peer != self.node && !self.is_abandoned(peer))
+    }
+
+    pub(crate) fn key_directory(&self) -> &KeyDirectory {
+        &self.key_directory
     }
 
     pub(crate) fn chains(&self) -> &[Chain] {

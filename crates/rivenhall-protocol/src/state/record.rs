@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::crypto::Digest;
 use crate::crypto::signed::Signed;
+use crate::key_directory::EncryptionKey;
 use crate::membership::committee::Committee;
 use crate::state::logged_ack::LoggedAck;
 use crate::state::owners::Owners;
@@ -61,6 +62,8 @@ pub enum Record {
     Hold(HoldChange),
     Recovery(RecoveryRecord),
     Governance(Box<GovernanceRecord>),
+    /// E1: the highest version of its firm.
+    EncryptionKey(Box<EncryptionKey>),
 }
 
 /// A change of what holds `released` back.
@@ -199,6 +202,7 @@ enum Metadata<'a> {
     Governance(Cow<'a, GovernanceRecord>),
     SkipWithOwners(Cow<'a, Skip>, Cow<'a, Owners>),
     DeliveryWithTime(Cow<'a, Delivery>, u64),
+    EncryptionKey(Cow<'a, EncryptionKey>),
 }
 
 fn check_senders(
@@ -235,6 +239,7 @@ impl Record {
             Self::Abandonment { node, is_abandoned } => Metadata::Abandonment(*node, *is_abandoned),
             Self::ProducerExpiry(unix_ms) => Metadata::ProducerExpiry(*unix_ms),
             Self::DiskLoss => Metadata::DiskLoss,
+            Self::EncryptionKey(key) => Metadata::EncryptionKey(Cow::Borrowed(key)),
             Self::Governance(record) => Metadata::Governance(Cow::Borrowed(record)),
             Self::Hold(change) => Metadata::Hold(Cow::Borrowed(change)),
             Self::Recovery(record) => Metadata::Recovery(Cow::Borrowed(record)),
@@ -278,6 +283,7 @@ impl Record {
             Metadata::Abandonment(node, is_abandoned) => Self::Abandonment { node, is_abandoned },
             Metadata::ProducerExpiry(unix_ms) => Self::ProducerExpiry(unix_ms),
             Metadata::DiskLoss => Self::DiskLoss,
+            Metadata::EncryptionKey(key) => Self::EncryptionKey(Box::new(key.into_owned())),
             Metadata::Governance(record) => Self::Governance(Box::new(record.into_owned())),
             Metadata::Hold(change) => Self::Hold(change.into_owned()),
             Metadata::Recovery(record) => Self::Recovery(record.into_owned()),

@@ -62,6 +62,13 @@ impl<'a> Message<'a> {
             return Err(InvalidInput::new("producer sequence", self.producer_sequence, rule));
         }
         self.headers.validate()?;
+        // E3
+        if let Some(epoch) = self.headers.get_envelope_epoch()?.filter(|&it| it > committee.epoch())
+        {
+            let rule = format!("expected an epoch up to {}", committee.epoch());
+            let error = InvalidInput::new(Headers::ENVELOPE_KEY, epoch, rule);
+            return Err(error.with_unknown_member(true));
+        }
         if self.count_limited_bytes() > max_payload_bytes {
             let name = if self.headers.is_empty() { "payload" } else { "payload with its headers" };
             let rule = format!("the {name} is too large; the limit is {max_payload_bytes} bytes");

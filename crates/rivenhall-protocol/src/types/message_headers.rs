@@ -27,9 +27,9 @@ impl Headers {
     pub const MAX_COUNT: usize = 32;
     /// The limit on the keys and values, and 3 bytes for each pair.
     pub const MAX_BYTES: usize = 8 << 10;
-    /// A key with this prefix changes how clients interpret the message. To a node it is like any other.
+    /// A key with this prefix changes how clients interpret the message.
     pub const RESERVED_PREFIX: &str = "rivenhall-";
-    /// Marks a private message.
+    /// Marks a private message. Its value is the epoch whose governance keys signed the readers' keys.
     pub const ENVELOPE_KEY: &str = "rivenhall-envelope";
 
     /// Refuses a reserved key.
@@ -93,6 +93,17 @@ impl<B: AsRef<[u8]>> Headers<B> {
 
     pub fn get(&self, key: &str) -> Option<&str> {
         self.iter_all().find(|pair| pair.0 == key).map(|pair| pair.1)
+    }
+
+    /// `None` for a public message.
+    #[inline]
+    pub fn get_envelope_epoch(&self) -> Result<Option<u64>, InvalidInput> {
+        let parse_epoch = |value: &str| {
+            let epoch = value.parse().ok().filter(|_| !value.starts_with('+'));
+            epoch
+                .ok_or_else(|| InvalidInput::new(Headers::ENVELOPE_KEY, value, "expected an epoch"))
+        };
+        self.get(Headers::ENVELOPE_KEY).map(parse_epoch).transpose()
     }
 
     /// The application's pairs, sorted by key.

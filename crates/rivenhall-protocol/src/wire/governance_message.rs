@@ -1,4 +1,4 @@
-//! What peers tell each other about the next committee.
+//! What peers tell each other about the next committee, and about the firms' keys.
 
 use std::cmp::Ordering;
 
@@ -10,6 +10,7 @@ use crate::membership::committee::Committee;
 use crate::membership::error::GovernanceError;
 use crate::membership::succession::Succession;
 use crate::types::endorsement::{Endorsement, EndorsementRequest};
+use crate::wire::directory_message::DirectoryMessage;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum GovernanceMessage {
@@ -26,6 +27,7 @@ pub enum GovernanceMessage {
     /// M8
     EndorsementRequest(EndorsementRequest),
     Endorsement(Signed<Endorsement>),
+    Directory(DirectoryMessage),
 }
 
 impl GovernanceMessage {
@@ -42,6 +44,7 @@ impl GovernanceMessage {
                 Self::Succession(succession)
             }
             Self::Succession(_) => Self::LaterEpoch,
+            Self::Directory(message) => Self::Directory(message.verify(committee)?),
             Self::Endorsement(endorsement) if endorsement.epoch <= committee.epoch() => {
                 endorsement.verify(committee)?;
                 Self::Endorsement(endorsement)

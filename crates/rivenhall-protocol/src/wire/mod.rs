@@ -4,6 +4,7 @@
 pub(crate) mod codec;
 pub(crate) mod compact_ack;
 pub(crate) mod datagram;
+pub(crate) mod directory_message;
 pub(crate) mod governance_message;
 pub(crate) mod link;
 pub(crate) mod parity;

@@ -18,6 +18,7 @@ mod forks;
 mod freshness;
 mod governance;
 mod harness;
+mod key_directory;
 mod legacy_acks;
 mod limits;
 mod membership;

@@ -77,6 +77,7 @@ impl Generator {
                 requires,
                 after,
                 headers: Default::default(),
+                readers: None,
             },
         )
     }

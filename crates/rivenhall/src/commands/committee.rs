@@ -10,7 +10,7 @@ use rivenhall_api::{CommitteeFile, load_toml};
 use rivenhall_node::provision::{AssembledCommittee, MemberFile};
 use rivenhall_protocol::{Committee, Limits};
 
-use super::governance;
+use super::{encryption_keys, governance};
 use crate::output::{format_table, print_line};
 
 /// Of a new committee. At 64 nodes, it gives a window of 91 MiB (`journal/sender-window.md`).
@@ -46,6 +46,7 @@ pub(crate) enum Command {
         #[arg(long, value_name = "MEMBER_FILE")]
         member: Option<PathBuf>,
     },
+    Keys(encryption_keys::Arguments),
     #[command(flatten)]
     Governance(governance::Command),
 }
@@ -56,6 +57,7 @@ pub(super) async fn run(command: Command) -> Result<()> {
             assemble_committee(&members, &output, limits)
         }
         Command::Check { file, member } => check_committee(&file, member),
+        Command::Keys(arguments) => encryption_keys::run(arguments).await,
         Command::Governance(command) => governance::run(command).await,
     }
 }

@@ -75,11 +75,12 @@ pub(super) async fn run(arguments: Arguments) -> Result<()> {
 }
 
 fn generate_directory(arguments: &Arguments) -> Result<()> {
-    let plan = ClusterPlan::new_local(
+    let mut plan = ClusterPlan::new_local(
         arguments.node_count.unwrap_or(Committee::MIN_SIZE),
         arguments.nodes_per_firm.unwrap_or(1),
         arguments.base_port.unwrap_or(DEFAULT_BASE_PORT),
     )?;
+    plan.has_encryption_keys = true;
     // Before anything is written, since the directory fixes the ports.
     if !arguments.generate_only {
         let addresses = plan.nodes.iter().map(|node| &node.listen);

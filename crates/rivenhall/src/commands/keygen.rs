@@ -43,6 +43,12 @@ pub(crate) enum Command {
         #[arg(long, value_name = "URI")]
         pkcs11: Option<String>,
     },
+    /// Generate or rotate the key with which the firm reads private messages
+    ///
+    /// Adds a private key to DIR/encryption.key, which keeps the earlier ones for older messages, and
+    /// writes its public key to DIR/encryption.toml, signed with the governance key. A running node
+    /// publishes the encryption.toml beside its clients file within a second.
+    Encryption(FirmArgument),
 }
 
 #[derive(Args)]
@@ -85,6 +91,17 @@ pub(super) fn run(command: Command) -> Result<()> {
             ))
         }
         Command::Node(arguments) => generate_node(arguments),
+        Command::Encryption(firm) => {
+            let firm = firm.open_directory()?;
+            let version = firm.generate_encryption_key()?.version;
+            print_line(format_args!(
+                "added encryption key version {version} to {}\n\
+                 Give that file to the firm's readers, as encryption_keys in their profiles. Then copy \
+                 {} beside each node's clients file, unless it is there already.",
+                firm.keyring_path().display(),
+                firm.encryption_key_path().display()
+            ))
+        }
         Command::Governance { firm, replace, pkcs11 } => {
             let firm = firm.open_directory()?;
             let key = firm.generate_governance_key(replace, parse_uri(pkcs11)?.as_ref())?;

@@ -9,6 +9,7 @@ mod cursor;
 mod demo;
 mod dev;
 mod digest;
+mod encryption_keys;
 mod evidence;
 mod governance;
 mod keygen;

@@ -14,8 +14,8 @@ use rivenhall_client::{
     Client, PendingOutcome, Producer, ProducerOptions, Publication, PublishError,
 };
 use rivenhall_protocol::{
-    Digest, Headers, InvalidInput, Limits, MessageId, NodeId, ProducerName, Receipt, Requirement,
-    Sequence, validate_subject,
+    Digest, Headers, InvalidInput, Limits, Member, MessageId, NodeId, ProducerName, Receipt,
+    Requirement, Sequence, validate_subject,
 };
 use rustix::fs::{OFlags, fcntl_getfl};
 use serde::Serialize;
@@ -62,6 +62,9 @@ pub(crate) struct Arguments {
     /// A text pair that every message of this command carries (repeatable)
     #[arg(long = "header", value_name = "KEY=VALUE", value_parser = parse_header)]
     headers: Vec<(String, String)>,
+    /// Encrypt each payload, so that only these firms and the sender's own can read it
+    #[arg(long, value_name = "FIRM,...", value_delimiter = ',', value_parser = parse_reader)]
+    readers: Option<Vec<String>>,
     /// How long to retry without a receipt [default: 30s, and 5s for --after and --requires]
     #[arg(long, value_name = "DURATION", value_parser = parse_timeout)]
     timeout: Option<Duration>,
@@ -160,6 +163,7 @@ async fn queue_messages(
                 subject: arguments.subject.clone(),
                 payload: payload.into(),
                 headers: headers.clone(),
+                readers: arguments.readers.clone(),
                 requires: arguments.requires.clone(),
                 after: arguments.after.clone(),
             };
@@ -241,6 +245,10 @@ fn parse_subject(subject: &str) -> Result<String, InvalidInput> {
 fn parse_header(pair: &str) -> Result<(String, String), InvalidInput> {
     let create_error = || InvalidInput::new("header", pair, "expected KEY=VALUE");
     pair.split_once('=').map(|(key, value)| (key.into(), value.into())).ok_or_else(create_error)
+}
+
+fn parse_reader(firm: &str) -> Result<String, InvalidInput> {
+    Member::validate_firm_name(firm.trim()).map(|()| firm.trim().to_owned())
 }
 
 fn is_stdin(path: &Path) -> bool {

@@ -35,6 +35,7 @@ pub(super) const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 ///
 /// Starts at the first message unless given a cursor, and follows new messages. Each line has a
 /// cursor that resumes after it on any node. A payload that is not UTF-8 is in payload_base64.
+/// A private message has no payload unless its access is "decrypted".
 #[derive(Args)]
 pub(crate) struct Arguments {
     #[command(flatten)]
@@ -93,6 +94,13 @@ pub(super) struct MessageLine<'a> {
     headers: BTreeMap<&'a str, &'a str>,
     timestamp: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    readers: Option<&'a [String]>,
+    /// Only for a private message.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    access: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rejection: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     payload: Option<&'a str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     payload_base64: Option<String>,
@@ -102,7 +110,8 @@ pub(super) struct MessageLine<'a> {
 impl<'a> MessageLine<'a> {
     pub(super) fn new(message: &'a DeliveredMessage, cursor: String) -> Self {
         let id = message.id();
-        let payload = str::from_utf8(message.payload()).ok();
+        let bytes = message.access().is_readable().then(|| message.payload());
+        let payload = bytes.and_then(|bytes| str::from_utf8(bytes).ok());
         Self {
             id,
             sender: id.sender,
@@ -117,8 +126,13 @@ impl<'a> MessageLine<'a> {
             timestamp: message
                 .timestamp()
                 .map(|time| humantime::format_rfc3339_millis(time).to_string()),
+            readers: message.readers(),
+            access: message.readers().map(|_| message.access().code()),
+            rejection: message.access().get_rejection().map(ToString::to_string),
             payload,
-            payload_base64: payload.is_none().then(|| BASE64_STANDARD.encode(message.payload())),
+            payload_base64: bytes
+                .filter(|_| payload.is_none())
+                .map(|it| BASE64_STANDARD.encode(it)),
             cursor,
         }
     }

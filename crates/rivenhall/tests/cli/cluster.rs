@@ -179,7 +179,12 @@ impl Cluster {
     }
 
     pub(crate) async fn start_in(workspace: Workspace) -> Self {
-        let mut dev = workspace.spawn(&workspace.format_dev_command());
+        let command = workspace.format_dev_command();
+        Self::start_with(workspace, &command).await
+    }
+
+    pub(crate) async fn start_with(workspace: Workspace, command: &str) -> Self {
+        let mut dev = workspace.spawn(command);
         let pid_index = dev.read_line().await.split_whitespace().position(|name| name == "PID");
         let mut node_pids = Vec::new();
         for _ in 0..NODE_COUNT {

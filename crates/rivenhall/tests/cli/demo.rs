@@ -10,6 +10,7 @@ async fn demo_passes_its_audit() {
     let workspace = Workspace::new();
     let result = workspace.run("demo").await;
     result.expect_output(&["SIGKILL", "100% of", "all 7 ledgers are equal", "verifies offline"]);
+    result.expect_output(&["firm-0 and firm-3 decrypted and settled", "cannot read it"]);
     assert!(!result.stdout.contains("producer failovers: 0"), "{}", result.stdout);
     assert!(!result.stdout.contains('\x1b'), "expected no terminal escape sequence in a pipe");
     assert!(workspace.is_empty());

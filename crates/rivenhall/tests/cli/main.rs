@@ -18,6 +18,7 @@ mod lookups;
 mod monitoring;
 mod node;
 mod pkcs11;
+mod privacy;
 mod process;
 mod publish;
 mod retention;

@@ -45,6 +45,7 @@ impl WorkList {
             | Record::PeerAck(_)
             | Record::Confirmation(_)
             | Record::Showing(_)
+            | Record::EncryptionKey(_)
             | Record::Evidence(_)
             | Record::Abandonment { .. }
             | Record::ProducerExpiry(_)

@@ -72,6 +72,7 @@ impl Gossip {
                 record_ballot(ballot, state, outbox);
             }
             GovernanceMessage::Ballot(_)
+            | GovernanceMessage::Directory(_)
             | GovernanceMessage::EndorsementRequest(_)
             | GovernanceMessage::Endorsement(_) => {}
             GovernanceMessage::Succession(succession) => {

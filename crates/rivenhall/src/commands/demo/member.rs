@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rivenhall_api::decode_cursor;
-use rivenhall_client::{Client, Consumer, SubscribeOptions, Subscriber};
+use rivenhall_client::{Client, Consumer, DeliveredMessage, SubscribeOptions, Subscriber};
 use rivenhall_node::provision::ClusterLayout;
 use rivenhall_protocol::{ConsumerName, NodeId};
 use tokio::time::timeout;
@@ -51,6 +51,10 @@ impl Member {
             timeout(DRAIN_POLL_INTERVAL, self.apply_next_batch()).await.unwrap_or(Ok(()))?;
         }
         Ok(())
+    }
+
+    pub(super) async fn read_message(&mut self) -> Result<DeliveredMessage> {
+        Ok(self.subscriber.read_message().await?)
     }
 
     fn count_applied(&self) -> u64 {

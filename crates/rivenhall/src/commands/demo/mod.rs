@@ -1,4 +1,4 @@
-//! `rivenhall demo`: settlement traffic through a node crash, followed by an audit.
+//! `rivenhall demo`: settlement traffic through a node crash, followed by an audit and a private trade.
 //!
 //! This module owns the cluster and the fault schedule. `workload` generates instructions, `firm`
 //! publishes them, each `member` applies them to its `ledger`, and `audit` compares the results.
@@ -8,6 +8,7 @@ mod firm;
 mod instruction;
 mod ledger;
 mod member;
+mod private_trade;
 mod progress;
 #[cfg(test)]
 mod tests;
@@ -49,7 +50,8 @@ pub(super) async fn run() -> Result<()> {
     let directory = tempfile::TempDir::with_prefix("rivenhall-demo-")
         .context("cannot create a temporary directory; set TMPDIR to a writable one")?;
     let ports = reserve_ports(NODE_COUNT * PORTS_PER_NODE)?;
-    let plan = ClusterPlan::new_local(NODE_COUNT, NODES_PER_FIRM, ports.first_port())?;
+    let mut plan = ClusterPlan::new_local(NODE_COUNT, NODES_PER_FIRM, ports.first_port())?;
+    plan.has_encryption_keys = true;
     let mut cluster = LocalCluster::new(generate_cluster(&plan, directory.path())?);
     let result = tokio::select! {
         result = run_scenario(&mut cluster) => result,
@@ -94,7 +96,8 @@ async fn run_scenario(cluster: &mut LocalCluster) -> Result<()> {
     drop(progress);
 
     let receipts = reports.into_iter().flat_map(|report| report.receipts).collect();
-    audit::run_audit(&committee, &members, &receipts).await
+    audit::run_audit(&committee, &members, &receipts).await?;
+    private_trade::settle_trade(&committee, &mut members).await
 }
 
 async fn crash_and_restart_node(cluster: &mut LocalCluster, progress: &Progress) -> Result<()> {
