@@ -95,6 +95,10 @@ impl Deployment {
             "faults has a \"partition\", which the testbed cannot apply between machines; apply it \
              in the network, and declare it with \"external_outage\""
         );
+        ensure!(
+            !scenario.has_added_node(),
+            "faults has add_learners, which needs a single machine"
+        );
         create_empty_directory(directory)
             .with_context(|| format!("--directory is {}", directory.display()))?;
         generate_files(&scenario, &hosts, *base_port, directory)?;

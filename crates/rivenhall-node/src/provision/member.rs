@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use rivenhall_api::{CommitteeFile, FileError, FirmEntry, NodeEntry, load_toml};
-use rivenhall_protocol::{Committee, EncodedHistory, Limits};
+use rivenhall_protocol::{
+    AddedFirm, AddedNode, Change, Committee, EncodedHistory, Limits, PublicKey,
+};
 use serde::{Deserialize, Serialize};
 
 use super::files::{PUBLIC_MODE, write_toml};
@@ -34,6 +36,39 @@ impl MemberFile {
         member.firm.ca_certificate = member.firm.normalize_certificate();
         member.nodes.sort_by_key(|node| node.id);
         Ok(member)
+    }
+
+    /// `path` is where the file is from.
+    pub fn require_governance_key(&self, path: &Path) -> Result<PublicKey> {
+        let reason = "it has no governance_key; run `rivenhall keygen governance` first";
+        Ok(self.firm.governance_key.ok_or_else(|| FileError::new_invalid(path, reason))?)
+    }
+
+    /// Adds the nodes of the file at `path` that `committee` lacks to `change`, and its firm if that is new.
+    pub fn add_learners(path: &Path, change: &mut Change, committee: &Committee) -> Result<()> {
+        let mut member = Self::load(path)?;
+        member.nodes.retain(|node| {
+            !committee.contains(node.id) || committee.public_key(node.id) != node.public_key
+        });
+        if member.nodes.is_empty() {
+            let reason = format!(
+                "it has no new node; run `rivenhall keygen node --id {}` first",
+                committee.size()
+            );
+            return Err(FileError::new_invalid(path, reason).into());
+        }
+        if committee.get_firm_nodes(&member.firm.name).is_empty() {
+            let governance_key = member.require_governance_key(path)?;
+            let firm = AddedFirm { ca_certificate: member.firm.ca_certificate, governance_key };
+            change.added_firms.insert(member.firm.name, firm);
+        }
+        for node in member.nodes {
+            let region = node.normalize_region();
+            let NodeEntry { id, firm, peer_address, public_key, .. } = node;
+            change.learners.push(AddedNode { id, firm, public_key, region, peer_address });
+        }
+        change.learners.sort_by_key(|node| node.id);
+        Ok(())
     }
 
     /// Describes the first entry of this firm that `file` does not reproduce.

@@ -14,8 +14,7 @@ use anyhow::{Context, Result};
 use futures::{TryStreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rivenhall_api::CommitteeFile;
-use rivenhall_node::provision::ClusterLayout;
-use tokio::task::JoinSet;
+use tokio::{sync::watch, task::JoinSet};
 
 use self::{launch::NodeCommand, monitor::NodeMonitor, node::SupervisedNode};
 pub(crate) use self::{
@@ -38,7 +37,8 @@ pub(crate) struct Cluster {
     nodes: Vec<SupervisedNode>,
     /// `None` if the nodes connect directly.
     wan: Option<Wan>,
-    key_layout: ClusterLayout,
+    /// Whether the schedule has no more committee changes.
+    pub(crate) has_finished_changes: watch::Sender<bool>,
 }
 
 /// Gives access to the nodes' records while the cluster runs.
@@ -71,7 +71,7 @@ impl Cluster {
         Ok(Self {
             nodes: commands.into_iter().map(spawn_node).collect::<Result<_>>()?,
             wan,
-            key_layout: setup.key_layout.clone(),
+            has_finished_changes: watch::Sender::new(false),
         })
     }
 
@@ -108,10 +108,11 @@ impl Cluster {
     /// Applies the schedule from `start_time` on. Returns only if a node or a proxy fails by itself.
     pub(crate) async fn run_faults(
         &mut self,
-        scenario: &Scenario,
+        setup: &HostSetup,
         clock: Clock,
         start_time: Duration,
     ) -> Result<Infallible> {
+        let scenario = &setup.workload.scenario;
         let own_nodes: Vec<_> = self.nodes.iter().map(|node| node.index).collect();
         let nodes = self.nodes.iter_mut();
         let node_faults =
@@ -119,7 +120,7 @@ impl Cluster {
         Err(tokio::select! {
             Err(error) = join_nodes(node_faults) => error,
             Err(error) = starvation::run_faults(&scenario.faults, &own_nodes, clock) => error,
-            Err(error) = governance::run_changes(&scenario.faults, own_nodes.contains(&0).then_some(&self.key_layout), clock) => error,
+            Err(error) = governance::run_changes(setup, &self.has_finished_changes, clock) => error,
             error = run_network_faults(self.wan.as_mut(), &scenario.faults, clock) => error,
         })
     }

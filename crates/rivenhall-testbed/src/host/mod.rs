@@ -128,6 +128,7 @@ impl Host {
         recorder.clients.spawn_tasks(&mut tasks, clock);
         cluster.spawn_samplers(&setup, &mut tasks, clock);
         tasks.spawn(record::sample_own_usage(recorder.record.clone(), clock));
+        let mut has_finished_changes = cluster.has_finished_changes.subscribe();
         let drain = async {
             if let Err(backlog) = recorder.clients.wait_until_drained(clock, period.end).await {
                 recorder.record.lock().backlog = Some(backlog);
@@ -135,12 +136,13 @@ impl Host {
             }
             recorder.record.lock().drain_time = Some(clock.now());
             clock.wait_until(clock.now().max(scenario.get_schedule_duration()) + LINGER_TIME).await;
+            has_finished_changes.wait_for(|&it| it).await?;
             let _ = timeout(period.end.saturating_sub(clock.now()), wait_for_others).await;
             Ok(())
         };
         let result = tokio::select! {
             result = drain => result,
-            Err(error) = cluster.run_faults(scenario, clock, period.start) => Err(error),
+            Err(error) = cluster.run_faults(&setup, clock, period.start) => Err(error),
             Err(error) = join_tasks(&mut tasks) => Err(error),
             Err(error) = save_records(&recorder) => Err(error),
         };

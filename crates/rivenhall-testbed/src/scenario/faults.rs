@@ -5,9 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
-use super::{
-    MAX_DURATION, POSITIVE_DURATIONS, Scenario, Topology, format_firm_name, validate_range,
-};
+use super::{MAX_DURATION, POSITIVE_DURATIONS, Scenario, format_firm_name, validate_range};
 
 #[derive(Debug, Deserialize)]
 pub(crate) struct Fault {
@@ -78,16 +76,23 @@ pub(crate) enum FaultAction {
         #[serde(default)]
         one_way: bool,
     },
-    /// Every firm approves the change, and node 0 gets the approvals. A removed node must be killed.
-    ChangeCommittee {
-        window_batches: Option<usize>,
-        #[serde(default)]
-        remove: Vec<usize>,
-        #[serde(default)]
-        seal: Vec<usize>,
-    },
+    ChangeCommittee(CommitteeChange),
     // A unit variant would accept unknown keys.
     Heal {},
+}
+
+/// Every firm approves it, and node 0 gets the approvals.
+#[derive(Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct CommitteeChange {
+    pub window_batches: Option<usize>,
+    /// The firm of each new node, which may be a new one. Their IDs follow those of the topology.
+    pub add_learners: Vec<usize>,
+    pub promote: Vec<usize>,
+    /// Killed nodes or liars.
+    pub remove: Vec<usize>,
+    pub seal: Vec<usize>,
+    pub retire: bool,
 }
 
 impl FaultAction {
@@ -129,8 +134,9 @@ struct ClusterState {
 }
 
 impl ClusterState {
-    fn apply_action(&mut self, action: &FaultAction, topology: &Topology) -> Result<()> {
+    fn apply_action(&mut self, action: &FaultAction, scenario: &Scenario) -> Result<()> {
         use NodeState::{Killed, Paused, Running};
+        let topology = &scenario.topology;
         if !matches!(
             action,
             FaultAction::Partition { .. }
@@ -178,10 +184,11 @@ impl ClusterState {
                 topology.validate_nodes("sides", &sides.concat())?;
                 self.is_partitioned = true;
             }
-            FaultAction::ChangeCommittee { remove, seal, .. } => {
+            FaultAction::ChangeCommittee(CommitteeChange { remove, seal, .. }) => {
                 for (key, nodes) in [("remove", remove), ("seal", seal)] {
                     topology.validate_nodes(key, nodes)?;
-                    self.set_states(nodes, &[Killed], Killed)?;
+                    let honest_nodes = nodes.iter().copied().filter(|&it| scenario.is_honest(it));
+                    self.set_states(&Vec::from_iter(honest_nodes), &[Killed], Killed)?;
                 }
             }
             FaultAction::Heal {} => {
@@ -219,7 +226,7 @@ pub(super) fn replay_faults(scenario: &Scenario) -> Result<Vec<usize>> {
         validate_range(&format!("faults[{index}].at"), fault.at, previous_time..=MAX_DURATION)
             .context("faults must be listed in time order")?;
         state
-            .apply_action(&fault.action, topology)
+            .apply_action(&fault.action, scenario)
             .with_context(|| format!("faults[{index}] (at {:?})", fault.at))?;
         previous_time = fault.at;
     }

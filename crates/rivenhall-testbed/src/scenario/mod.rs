@@ -20,7 +20,7 @@ use serde::{Deserialize, Deserializer, de::Error};
 
 pub(crate) use self::{
     expectations::{Expectations, PhaseExpectations},
-    faults::{Fault, FaultAction},
+    faults::{CommitteeChange, Fault, FaultAction},
     load::{Load, Phase},
     topology::{Network, Topology, format_firm_name, split_evenly},
 };
@@ -113,6 +113,12 @@ impl Scenario {
 
     pub(crate) fn has_partition(&self) -> bool {
         self.faults.iter().any(|fault| matches!(fault.action, FaultAction::Partition { .. }))
+    }
+
+    pub(crate) fn has_added_node(&self) -> bool {
+        self.faults.iter().any(|fault| {
+            matches!(&fault.action, FaultAction::ChangeCommittee(it) if !it.add_learners.is_empty())
+        })
     }
 
     /// Whether peer traffic on one machine must pass through the WAN emulation.

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::Args;
-use rivenhall_api::{CommitteeFile, FileError, FirmEntry, NodeEntry, load_toml, save_toml};
+use rivenhall_api::{CommitteeFile, FileError, load_toml, save_toml};
 use rivenhall_client::Client;
 use rivenhall_node::provision::MemberFile;
 use rivenhall_protocol::{
-    AddedFirm, AddedNode, Change, Committee, GovernanceReport, Justification, Limits, NodeId,
-    Proposal, ProposalFile, PublicKey,
+    Change, Committee, GovernanceReport, Justification, Limits, NodeId, Proposal, ProposalFile,
+    PublicKey,
 };
 use serde::Deserialize;
 
@@ -88,11 +88,11 @@ pub(super) async fn propose_change(arguments: Arguments) -> Result<()> {
             ..Change::default()
         };
         for path in &arguments.observer_paths {
-            add_learners(&mut change, path, committee)?;
+            MemberFile::add_learners(path, &mut change, committee)?;
         }
         change.observers = change.learners.iter().map(|node| node.id).collect();
         for path in &arguments.learner_paths {
-            add_learners(&mut change, path, committee)?;
+            MemberFile::add_learners(path, &mut change, committee)?;
         }
         for &chain in &sealed_nodes {
             change.seals.push(report.create_seal(chain, &change, committee)?);
@@ -137,32 +137,6 @@ fn to_node_ids(ids: &[u16]) -> BTreeSet<NodeId> {
     ids.iter().copied().map(NodeId).collect()
 }
 
-fn add_learners(change: &mut Change, path: &Path, committee: &Committee) -> Result<()> {
-    let MemberFile { firm, mut nodes } = MemberFile::load(path)?;
-    nodes.retain(|node| {
-        !committee.contains(node.id) || committee.public_key(node.id) != node.public_key
-    });
-    ensure!(
-        !nodes.is_empty(),
-        "{} has no new node; run `rivenhall keygen node --id {}` first",
-        path.display(),
-        committee.size()
-    );
-    if committee.get_firm_nodes(&firm.name).is_empty() {
-        let governance_key = require_governance_key(&firm, path)?;
-        change
-            .added_firms
-            .insert(firm.name, AddedFirm { ca_certificate: firm.ca_certificate, governance_key });
-    }
-    for node in nodes {
-        let region = node.normalize_region();
-        let NodeEntry { id, firm, peer_address, public_key, .. } = node;
-        change.learners.push(AddedNode { id, firm, public_key, region, peer_address });
-    }
-    change.learners.sort_by_key(|node| node.id);
-    Ok(())
-}
-
 /// Checks the addresses and authorities that `proposal` adds, which only the transport reads.
 pub(super) fn check_entries(
     proposal: &Proposal,
@@ -173,12 +147,6 @@ pub(super) fn check_entries(
     let mut file = CommitteeFile::load(client.committee_path())?.with_history(committee);
     file.add_entries(change);
     Ok(file.validate_entries(&committee.preview_change(change))?)
-}
-
-fn require_governance_key(firm: &FirmEntry, path: &Path) -> Result<PublicKey> {
-    firm.governance_key.with_context(|| {
-        format!("{} has no governance_key; run `rivenhall keygen governance` first", path.display())
-    })
 }
 
 /// A key that the file omits keeps its value in `current`, not its default.
@@ -192,8 +160,8 @@ fn load_limits(path: &Path, current: &Limits) -> Result<Limits> {
 fn load_governance_keys(paths: &[PathBuf]) -> Result<BTreeMap<String, PublicKey>> {
     let mut keys = BTreeMap::new();
     for path in paths {
-        let firm = MemberFile::load(path)?.firm;
-        let key = require_governance_key(&firm, path)?;
+        let member = MemberFile::load(path)?;
+        let (key, firm) = (member.require_governance_key(path)?, member.firm);
         let previous = keys.insert(firm.name.clone(), key);
         ensure!(previous.is_none(), "--add-governance-key has two files of firm {:?}", firm.name);
     }
