@@ -48,6 +48,16 @@ impl GovernanceReport {
         Ok(committee)
     }
 
+    /// M13: fails if the valid `proposal` would lose the ranges of which the node holds shards.
+    pub fn check_shards(
+        &self,
+        proposal: &Proposal,
+        committee: &Arc<Committee>,
+    ) -> Result<(), GovernanceError> {
+        let mut changes = proposal.change.iter();
+        Ok(changes.try_for_each(|it| it.check_shards(&self.shard_awaiting_nodes, committee))?)
+    }
+
     /// Ends `chain` at what the node has delivered. The heir is its firm's first voter after `change`.
     pub fn create_seal(
         &self,

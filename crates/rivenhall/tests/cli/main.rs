@@ -22,6 +22,7 @@ mod privacy;
 mod process;
 mod publish;
 mod retention;
+mod retirement;
 mod runbook;
 mod script;
 mod settle;

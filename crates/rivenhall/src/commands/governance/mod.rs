@@ -131,8 +131,8 @@ async fn print_difference(profile: ProfileArgument, path: &Path) -> Result<()> {
         proposal.check_attempt(report.attempt)?;
         file.verify(&committee)?;
         propose::check_entries(proposal, &client, &committee)?;
+        report.check_shards(proposal, &committee)?;
         if let Some(change) = &proposal.change {
-            change.check_shards(&report.shard_awaiting_nodes, &committee)?;
             change.protocol_version.map_or(Ok(()), |version| check_support(version, &status))?;
             for Seal { chain, end, .. } in &change.seals {
                 let delivered = report.delivered_tips.get(chain.index()).map(|tip| tip.height);
@@ -178,11 +178,12 @@ async fn submit_approvals(
     is_partial: bool,
 ) -> Result<()> {
     let client = profile.connect_client().await?;
-    let (_, committee) = client.get_governance().await?;
+    let (report, committee) = client.get_governance().await?;
     let load_ballot = |path: &PathBuf| {
         let ballot: Ballot = load_toml(path)?;
         let verified = ballot
             .verify(&committee)
+            .and_then(|it| report.check_shards(&it.proposal, &committee).map(|()| it))
             .with_context(|| format!("cannot submit {}", path.display()))?;
         Ok(verified.into_inner())
     };

@@ -128,6 +128,7 @@ async fn write_proposal(
     let file = ProposalFile::new(create_proposal(&report, &committee)?, &report.proof);
     file.verify(&committee)?;
     check_entries(&file.proposal, client, &committee)?;
+    report.check_shards(&file.proposal, &committee)?;
     save_toml(output_path, &file)?;
     let description = describe_proposal(&file.proposal, &committee);
     print_line(format_args!("{description}\n\nwrote {}", output_path.display()))
