@@ -21,6 +21,8 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [sender-window](sender-window.md) | The window follows a minimum budget that the committee agrees on, and the share of the disk follows the traffic. |
 | [report-latency](report-latency.md) | Central nodes no longer wait longer, because their reports are now critical |
 | [membership](membership.md) | Epochs without an agreed cut; seals beside early showing, with [all searches](membership-searches.md) |
+| [retirement](retirement.md) | The firms retire old keys once every voter is ready; `f+1` endorsements then replace them |
+| [keys-and-versions](keys-and-versions.md) | Node keys replace a governance key; a token wraps a node's key; the protocol version rises with an epoch |
 | [pacing](pacing.md) | Intervals follow a token bucket and the lateness of timeouts |
 | [replica-cost](replica-cost.md) | A work list of chains, running counts of votes, and the cost of lagging |
 | [log-writes](log-writes.md) | Coalesced commits; buffered writes by default |

@@ -1,8 +1,7 @@
 # Membership changes
 
 **State: the product changes limits, and nodes join, leave and are sealed.** `docs/rules.md` has those rules. M7 and M9 there are not
-the model-checked ones below, and are [only argued](#seals-without-endorsements). Retirement (M8), stale certificates (M14) and observers are not built,
-and neither is the replacement of a governance key.
+the model-checked ones below, and are [only argued](#seals-without-endorsements). M8 and M14 differ too: see [retirement](retirement.md).
 
 ## Problem
 
