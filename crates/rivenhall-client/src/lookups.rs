@@ -37,19 +37,31 @@ impl Client {
         &self,
         key: impl Into<MessageKey>,
     ) -> Result<(DeliveredMessage, Cursor), Error> {
-        let key = &self.validate_key(key.into()).await?;
+        let (mut messages, cursor) = self.get_messages(key.into(), 0).await?;
+        Ok((messages.swap_remove(0), cursor))
+    }
+
+    /// The requested message, followed by those that `GetMessageRequest.later_private_count` adds.
+    pub(crate) async fn get_messages(
+        &self,
+        key: MessageKey,
+        later_private_count: u32,
+    ) -> Result<(Vec<DeliveredMessage>, Cursor), Error> {
+        let key = &self.validate_key(key).await?;
         let request_message = |mut connection: GrpcClient| async move {
             let (id, number) = encode_message_key(key);
-            connection.get_message(proto::GetMessageRequest { id, number }).await
+            connection
+                .get_message(proto::GetMessageRequest { id, number, later_private_count })
+                .await
         };
         let (node, response) = self.call_for_stored_data(request_message).await?;
         let create_error = |cause| Error::new_invalid_response(node, cause);
         let cursor = self.decode_node_cursor(node, &response.cursor).await?;
-        let mut message = decode_message(response.batch, key).map_err(create_error)?;
-        (self.decrypt_messages(std::slice::from_mut(&mut message), EPOCH_TIMEOUT).await)
+        let mut messages = decode_messages(response.batch, key).map_err(create_error)?;
+        (self.decrypt_messages(&mut messages, EPOCH_TIMEOUT).await)
             .map_err(|cause| Error::new_invalid_response(node, cause))?;
-        self.observed.extend([message.id()]);
-        Ok((message, cursor))
+        self.observed.extend([messages[0].id()]);
+        Ok((messages, cursor))
     }
 
     /// Returns a message's certificate, verified against the committee, from the first node that
@@ -125,16 +137,16 @@ impl Client {
     }
 }
 
-fn decode_message(
+fn decode_messages(
     batch: Option<proto::DeliveredBatch>,
     key: &MessageKey,
-) -> Result<DeliveredMessage, InvalidInput> {
+) -> Result<Vec<DeliveredMessage>, InvalidInput> {
     let (batch, mut messages) = (batch.unwrap_or_default(), Vec::new());
     let sender = decode_node_id(batch.sender)?;
     decode_batch(batch, sender, &mut messages)?;
     let is_requested = |it: &DeliveredMessage| {
         key.matches(it.id(), (it.firm(), it.producer(), it.producer_sequence()))
     };
-    (messages.into_iter().find(is_requested))
+    (messages.first().is_some_and(is_requested).then_some(messages))
         .ok_or_else(|| InvalidInput::new("message", key, "the response does not contain it"))
 }

@@ -3,12 +3,13 @@
 use std::fs;
 use std::path::PathBuf;
 
-use rivenhall_api::proto;
+use rivenhall_api::{Connector, proto};
 use rivenhall_client::{
     Access, DeliveredMessage, DisclosedCertificate, EnvelopeError, Headers, Profile,
     SubscribeOptions,
 };
 use rivenhall_envelope::{Context, Session};
+use rivenhall_node::ClientEntry;
 use rivenhall_node::testing::wait_until;
 
 use crate::*;
@@ -279,4 +280,32 @@ async fn disclosure_verifies_offline_and_its_key_opens_no_other_message() {
     let other = connect_to_node(&cluster, 2).await;
     let message = read_messages(&other, 1).await.remove(0);
     assert_contains(other.disclose_message(&message).await.unwrap_err(), "not among its readers");
+}
+
+#[tokio::test]
+async fn client_that_may_only_publish_compares_its_retries_and_gets_no_other_subject() {
+    let cluster = start_cluster().await;
+    let other = Publication { subject: "other".into(), ..create_trade(3) };
+    let publications = [create_trade(1), create_trade(2), other];
+    // On this one thread, they are queued together, and so share a batch.
+    for outcome in publish_all(&connect_to_node(&cluster, 0).await, publications).await {
+        expect_receipt(outcome).await;
+    }
+    let publish = vec!["settlement.>".parse().unwrap()];
+    let entry = ClientEntry { publish, subscribe: Vec::new(), ..ClientEntry::new_unrestricted() };
+    let path = cluster.issue_client(0, "desk", entry).await;
+    for outcome in
+        publish_all(&Client::connect(&path).await.unwrap(), [1, 2].map(create_trade)).await
+    {
+        assert!(expect_receipt(outcome).await.duplicate);
+    }
+    let connector = Connector::load(path).unwrap();
+    let restricted = connector.connect(&connector.endpoints()[0]).await.unwrap();
+    for (mut connection, expected_count) in [(restricted, 2), (cluster.connect_client(0).await, 3)]
+    {
+        let id = Some(parse_id("0:1").into());
+        let request = proto::GetMessageRequest { id, number: None, later_private_count: 9 };
+        let batch = connection.get_message(request).await.unwrap().into_inner().batch.unwrap();
+        assert_eq!(batch.messages.len(), expected_count);
+    }
 }

@@ -1,15 +1,17 @@
 //! The calls that read one thing from the store: GetMessage, GetCertificate and FindCursor.
 
+use std::iter::once;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use rivenhall_api::proto::{self, Method, find_cursor_request::Time};
 use rivenhall_api::{decode_message_key, encode_cursor};
-use rivenhall_protocol::{MessageId, MessageKey, Requirement, Sequence};
+use rivenhall_protocol::{Headers, MessageId, MessageKey, RawMessage, Requirement, Sequence};
 use rivenhall_storage::{FoundMessage, StorageError, StoreReader};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
+use super::TARGET_RESPONSE_BYTES;
 use super::authorization::Caller;
 use super::quota::Permit;
 use super::reads::read_store;
@@ -69,23 +71,43 @@ impl Lookup<'_> {
         let (message, firm) =
             (raw.decode().expect("it was verified"), committee.firm_name(id.sender));
         check_key(&key, id, (firm, message.producer, message.producer_sequence))?;
-        self.caller.check_message(id, &message, firm == committee.firm_name(*node))?;
-        let fingerprint = batch.get_fingerprint(message_index, &raw, committee);
-        let decoded = proto::DeliveredMessage {
-            sequence: id.sequence.0,
-            producer: batch.body().slice_ref(raw.producer),
-            producer_sequence: message.producer_sequence,
-            fingerprint: fingerprint.0.to_vec().into(),
-            subject: batch.body().slice_ref(raw.subject),
-            requires: message.requires.iter().map(Into::into).collect(),
-            payload: batch.body().slice_ref(raw.payload),
-            headers: message.headers.iter_all().map(|it| (it.0.into(), it.1.into())).collect(),
+        let is_own_firm = firm == committee.firm_name(*node);
+        self.caller.check_message(id, &message, is_own_firm)?;
+        let get_sequence = |index: usize| batch.header().first_sequence.0 + index as u64;
+        let mut size_bytes = 0;
+        let later_messages = (batch.raw_messages().enumerate().skip(message_index + 1))
+            .filter(|(_, it)| {
+                it.producer == raw.producer && it.headers.get(Headers::ENVELOPE_KEY).is_some()
+            })
+            .take(request.later_private_count as usize)
+            .take_while(|(index, it)| {
+                size_bytes += it.encoding.len();
+                let id = MessageId { sequence: Sequence(get_sequence(*index)), ..id };
+                let message = it.decode().expect("it was verified");
+                // Protobuf at most doubles the size of a private message.
+                size_bytes <= TARGET_RESPONSE_BYTES / 2
+                    && self.caller.check_message(id, &message, is_own_firm).is_ok()
+            });
+        let encode_message = |(index, raw): (usize, RawMessage)| {
+            let message = raw.decode().expect("it was verified");
+            proto::DeliveredMessage {
+                sequence: get_sequence(index),
+                producer: batch.body().slice_ref(raw.producer),
+                producer_sequence: message.producer_sequence,
+                fingerprint: batch.get_fingerprint(index, &raw, committee).0.to_vec().into(),
+                subject: batch.body().slice_ref(raw.subject),
+                requires: message.requires.iter().map(Into::into).collect(),
+                payload: batch.body().slice_ref(raw.payload),
+                headers: message.headers.iter_all().map(|it| (it.0.into(), it.1.into())).collect(),
+            }
         };
+        let messages =
+            Vec::from_iter(once((message_index, raw)).chain(later_messages).map(encode_message));
         let batch = proto::DeliveredBatch {
             sender: id.sender.0.into(),
             firm: firm.to_owned().into(),
-            messages: vec![decoded],
-            last_sequence: id.sequence.0,
+            last_sequence: messages.last().map_or(0, |message| message.sequence),
+            messages,
             runs: Vec::new(),
             timestamp_unix_ms: batch.header().timestamp_unix_ms,
         };

@@ -154,7 +154,9 @@ async fn message_needs_permission_to_read_it_unless_it_is_the_publishers_private
         for number in 1..=4 {
             let name = create_requirement("firm-0", "orders", number);
             for (id, name) in [(Some(create_id(0, number)), None), (None, Some(name))] {
-                let result = client.get_message(GetMessageRequest { id, number: name }).await;
+                let result = client
+                    .get_message(GetMessageRequest { id, number: name, ..Default::default() })
+                    .await;
                 if expected_numbers.contains(&number) {
                     let messages = result.unwrap().into_inner().batch.unwrap().messages;
                     assert_eq!(list_numbers(&messages), [number]);
