@@ -89,6 +89,7 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [node-cost](node-cost.md) | Small cuts in a flat profile; our own TLS records and BLAKE3 lanes are not worth their code |
 | [client-data-path](client-data-path.md) | Cached reads in the calling task, and replay without hashing |
 | [reference-load](reference-load.md) | Runs on 64 machines, and why the p99 at 50,000/s misses its goal |
+| [lookups](lookups.md) | Headers behind a flag, the node's own delivery times, and sorted pages in each index file |
 | [whole-batches](whole-batches.md) | Stored bytes inside the same RPC; cleartext on a Unix socket after the handshake |
 | [filter-turns](filter-turns.md) | Filters wait for their budget without a reservation |
 | [publisher-overload](publisher-overload.md) | Shared connections, gradual failovers, and a node that sheds streams while it is behind |
