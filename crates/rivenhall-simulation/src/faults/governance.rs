@@ -42,7 +42,10 @@ pub(super) fn propose_change(world: &mut World) -> Option<()> {
         Proposal::new(&committee, report.attempt + 1, None)
     } else {
         let repeated = report.proof.justification.as_ref().and_then(|it| it.get_repeated_change());
+        let hidden =
+            world.committee.get_succession(committee.epoch()).filter(|_| world.is_healed());
         let change = repeated
+            .or(hidden.map(|it| &it.change))
             .cloned()
             .or_else(|| draw_member_change(world, &committee, &report))
             .unwrap_or_else(|| draw_change(&committee, &mut world.random));

@@ -114,9 +114,13 @@ pub(super) fn follow_members(world: &mut World) {
         let mut ballots = report.iter().flat_map(|it| &it.ballots);
         ballots.any(|it| it.proposal.change.as_ref().is_some_and(Change::awaits_all_voters))
     };
+    // M4: so does a succession that only a liar or a lost write has held.
+    let is_behind = |machine: &machine::Machine| {
+        machine.log.replayed_state.committee().epoch() < committee.epoch()
+    };
     if world.is_healed()
         && world.random.random_ratio(1, 8)
-        && world.list_honest_voters().any(has_seal)
+        && (world.list_honest_voters().any(has_seal) || world.list_honest_voters().all(is_behind))
     {
         super::governance::propose_change(world);
     }
