@@ -219,11 +219,10 @@ fn o7_node_reports_a_forked_chain_only_if_it_has_not_recovered_since_the_fork() 
     }
 }
 
-/// An open bug: `journal/bugs/old_disk_stops_firm.md`. Three of six peers have acked each branch.
+/// Three of six peers have acked each branch, so no sibling can close the chain.
 #[test]
-#[should_panic(expected = "the sibling stops")]
-fn forked_chain_without_a_majority_stops_firm() {
-    let fixture = Fixture::with_firms(7, 2);
+fn m9_seal_frees_the_firm_of_a_forked_chain_without_a_majority() {
+    let fixture = create_governed_fixture(7, 2);
     let branches = ["a", "b"].map(|payload| fixture.create_chain(0, 1, payload).remove(0));
     let mut cluster = Cluster::new(&fixture);
     for (index, node) in cluster.nodes.iter_mut().enumerate().skip(1) {
@@ -241,7 +240,22 @@ fn forked_chain_without_a_majority_stops_firm() {
     cluster.run_for(SECOND);
     assert_eq!(cluster.list_sequences(1), [1; 7]);
     publish_on_sibling(&mut cluster);
-    assert_eq!(cluster.list_sequences(1), [101; 7], "the sibling stops");
+    assert_eq!(cluster.list_sequences(1), [1; 7]);
+
+    let seal = Seal { chain: NodeId(0), end: Tip::default(), heir: Some(NodeId(1)) };
+    for change in [
+        Change { removed_nodes: [NodeId(0)].into(), ..Change::default() },
+        Change { seals: vec![seal], ..Change::default() },
+    ] {
+        cluster.submit_change(1, change);
+        run_without(&mut cluster, 0, 3 * SECOND);
+    }
+    cluster.nodes[1].replica.close_session(SessionId(2));
+    publish_on_sibling(&mut cluster);
+    // Number 1 of the forked chain's producer is free, because neither branch is delivered.
+    cluster.nodes[1].submit_numbers(3, 1..=1, "c");
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.list_sequences(1)[1..], [102; 6]);
 }
 
 #[test]

@@ -10,12 +10,15 @@ use crate::audit::compute_digest;
 use crate::cluster::Workspace;
 use crate::process::{FAILED, Process, REFUSED, get_column};
 
+use crate::runbook::GOVERNANCE_FUNCTIONS;
+use crate::script::run_script;
+
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/released");
 
 /// Changes only the ports and the archive's path. The TLS certificates and the replay retention last
-/// until 2126.
+/// until 2126. It reserves the ports of one more node.
 fn extract_cluster(release: &str, name: &str, node_count: usize) -> Workspace {
-    let workspace = Workspace::with_node_count(node_count);
+    let workspace = Workspace::with_node_count(node_count + 1);
     let mut command = Command::new("tar");
     command.args(["--extract", "--no-same-owner", "--strip-components=1", "--file"]);
     command.arg(format!("{FIXTURE_DIRECTORY}/{release}.tar.xz"));
@@ -468,6 +471,57 @@ test_producers!(producers_of_7fc9b6a, "7fc9b6a", [default: 4, compacted: 7, repa
 test_producers!(producers_of_5fc7d67, "5fc7d67", [
     default: 4, compacted: 7, repaired: 4, duplicates: 4, interrupted: 4, closed: 4, recovering: 4, snapshot: 4
 ]);
+
+/// Node 3 has equivocated under the release. Node 4 replaces it, and continues its firm's history.
+#[tokio::test]
+async fn released_cluster_replaces_a_node() {
+    let workspace = &extract_cluster("5fc7d67", "default", 4);
+    let port = workspace.base_port() + 12;
+    let script = format!(
+        r#"{}{GOVERNANCE_FUNCTIONS}
+        start_nodes 0 1 2
+        propose() {{ rivenhall committee propose --profile $PROFILE --output proposal.toml "$@"; }}
+        for firm in 0 1; do
+          rivenhall keygen governance --dir firm-$firm
+          cp -r node-$((2 * firm)) node-$((2 * firm + 1)) committee.toml firm-$firm
+        done
+        propose --add-governance-key firm-0/member.toml --add-governance-key firm-1/member.toml
+        approve firm-0 firm-1
+        rivenhall keygen node --dir firm-1 --id 4 --region local --peer-address 127.0.0.1:{port} \
+          --grpc-address 127.0.0.1:$(({port} + 1)) --http-address 127.0.0.1:$(({port} + 2))
+        propose --add-learner firm-1/member.toml
+        approve firm-0 firm-1
+        rivenhall committee fetch --profile $PROFILE --output firm-1/committee.toml
+        cp firm-1/committee.toml .
+        mv firm-1/node-4 .
+        sed -i 's|"../clients.toml"|"../firm-1/clients.toml"|' node-4/node.toml
+        sed 's/^node = 2$/node = 4/; s/:{}"/:{}"/' node-2/client.toml > node-4/client.toml
+        systemctl start rivenhall@4
+        propose --promote 4 --remove 3
+        approve firm-0 firm-1
+        propose --seal 3
+        approve firm-0 firm-1
+        wait_for_status 4 '^Epoch: +4$'
+        for node in 0 1 2 4; do systemctl stop rivenhall@$node; done"#,
+        include_str!("runbook.sh"),
+        workspace.base_port() + 7,
+        port + 1,
+    );
+    run_script(workspace, &script).await;
+
+    let _nodes = start_nodes(workspace, &[0, 1, 2, 4]).await;
+    let messages = read_expected(workspace, "messages.jsonl");
+    assert_messages(workspace, 4, "", &messages).await;
+    let message = messages.iter().rfind(|it| it["producer"] == "payments-1").unwrap();
+    let receipt = retry_message(workspace, 4, message).await;
+    assert_eq!((&receipt["id"], &receipt["duplicate"]), (&message["id"], &true.into()));
+    let flags =
+        format!("--producer payments-1 --first-sequence {}", get_next_numbers(&messages)[1]);
+    assert_eq!(
+        workspace.publish("node-4", &flags, "next").await.expect_json_lines()[0]["id"],
+        "4:1"
+    );
+}
 
 /// The rotation of a firm's authority assembles the file again.
 #[tokio::test]
