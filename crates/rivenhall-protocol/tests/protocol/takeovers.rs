@@ -259,6 +259,22 @@ fn o5_siblings_replace_an_overdue_announcement() {
 }
 
 /// Node 3 has reported for the handover, and must not vote below it after its recovery.
+/// Each opening has a quorum of reports, and none a quorum of votes. Peers store only a few of them.
+#[test]
+fn o5_opening_that_awaits_votes_is_not_superseded() {
+    let mut cluster = create_cluster(7, 2);
+    cluster.nodes[1].submit_numbers(1, 2..=2, "b");
+    cluster.run_with_network(120 * SECOND, |_, destination, message| {
+        let has_batch = matches!(message, PeerMessage::Batch(_) | PeerMessage::RangeResponse(_));
+        (destination < 4 || !has_batch).then_some(MILLISECOND)
+    });
+    assert_eq!(count_takeovers(&cluster.nodes[1]), 1);
+    cluster.run_for(30 * SECOND);
+    cluster.nodes[0].submit_messages(2, &[create_message("other", 1, "c")], Cursor::default());
+    cluster.run_for(2 * SECOND);
+    assert!(has_receipt(&mut cluster.nodes[0], 2));
+}
+
 #[test]
 fn o4_recovery_records_the_writer_incarnations_of_its_reports() {
     let fixture = Fixture::with_firms(7, 2);

@@ -142,9 +142,22 @@ fn can_judge(chain: NodeId, demand: &Demand, state: &DurableState) -> bool {
     }
 }
 
+/// Whether an honest node has acked the opening of `incarnation`, so that every other can fetch it (R1).
+fn is_opened(chain: NodeId, incarnation: Incarnation, tally: &Tally, state: &DurableState) -> bool {
+    let acks = state.committee().voter_ids().filter_map(|voter| tally.get_newest_ack(voter));
+    state.get_chain(chain).acked_tip().incarnation == incarnation
+        || acks.filter(|ack| ack.get_tip(chain).incarnation == incarnation).count()
+            > state.committee().max_faulty()
+}
+
 fn find_cause(node: NodeId, demand: &Demand, state: &DurableState) -> Option<Cause> {
     let (chain, incarnation) = (state.get_chain(node), state.get_highest_incarnation(node));
     let is_overdue = chain.delivered_tip().incarnation < incarnation;
+    // Another opening would need the same votes, and peers store only a few (R4).
+    if is_overdue && !state.needs_closing(node) && is_opened(node, incarnation, demand.tally, state)
+    {
+        return None;
+    }
     if node == state.node() {
         let is_taken_over = incarnation.get_writer().is_some_and(|writer| writer != node);
         let cause = if is_taken_over && is_overdue {
