@@ -46,7 +46,9 @@ impl EncodedShard {
         store: &Store,
     ) -> Self {
         let last = &proof.certificate.headers[0];
-        let is_correctable = correctable[last.sender] >= last.height;
+        // M13: `correctable` counts the latest voters.
+        let is_correctable = correctable[last.sender] >= last.height
+            && store.committee.get_coding_committee(last).has_same_voters(&store.committee);
         let protection =
             if is_correctable { Protection::Correction } else { Protection::MerklePath };
         let shard =

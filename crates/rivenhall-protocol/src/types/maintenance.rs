@@ -7,13 +7,16 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::membership::committee::Committee;
 use crate::state::DurableState;
 use crate::types::ack::ReleaseProof;
 use crate::types::chain_vector::Position;
 use crate::types::consumer::{ConsumerCursors, ConsumerName};
 use crate::types::cursor::Cursor;
 use crate::types::damage::{BatchId, DamageStatus, Refetched};
+use crate::types::header::Header;
 use crate::types::ids::{LogIndex, NodeId};
+use crate::types::progress::Progress;
 use crate::types::range::{RangeId, VerifiedRange};
 
 /// The input of one maintenance step. Everything that it states is durable. Heights are indexed
@@ -46,6 +49,8 @@ pub struct MaintenanceRequest {
     pub quorum_delivered: Position,
     /// G2: what a correction quorum reports as delivered. Its shards need no Merkle path.
     pub correctable: Position,
+    /// M13: each other voter with its newest report, for the ranges that are coded for other voters.
+    pub peer_reports: Vec<(NodeId, Arc<Progress>)>,
     /// G2: downloads of [`MaintenanceReport::missing_ranges`].
     pub restored_ranges: Vec<Arc<VerifiedRange>>,
     /// B1: this node's lowest uncertified batch, which possibly no peer has.
@@ -57,6 +62,22 @@ pub struct MaintenanceRequest {
     /// The state after `last_index`, if the last report asked for it. Maintenance encodes it, which
     /// takes 100 ms for a million producers.
     pub checkpoint: Option<DurableState>,
+}
+
+impl MaintenanceRequest {
+    /// G2, M13: whether a quorum of the voters of `coding_committee` have delivered the range that `last`
+    /// ends, and still vote. `own_node` has delivered it.
+    pub fn has_shard_holders(
+        &self,
+        last: &Header,
+        own_node: NodeId,
+        coding_committee: &Committee,
+    ) -> bool {
+        let reports =
+            self.peer_reports.iter().filter(|it| it.1.delivered[last.sender] >= last.height);
+        let holders = reports.map(|it| it.0).chain([own_node]);
+        holders.filter(|&node| coding_committee.is_voter(node)).count() >= coding_committee.quorum()
+    }
 }
 
 /// The result of one maintenance step.

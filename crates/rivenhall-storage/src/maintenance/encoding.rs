@@ -21,7 +21,7 @@ pub(super) struct EncodingRound<'a> {
     pub(super) remaining: &'a [Arc<Delivery>],
     pub(super) shards: Vec<EncodedShard>,
     pub(super) failure: Option<(RangeId, StorageError)>,
-    /// M13: a range is of an epoch with other voters, for which `quorum_delivered` proves nothing.
+    /// M13: a range is coded for other voters, of which too few hold it.
     pub(super) has_foreign_range: bool,
     pace: &'a mut Pace,
     /// The round ends when either reaches zero.
@@ -64,12 +64,7 @@ impl<'a> EncodingRound<'a> {
         let (store, reader) = (&step.reader.store, step.reader.keep_segments_open());
         for last in std::iter::from_fn(|| round.lock().take_range_end()) {
             match ignore_deleted(load_range(last, certificates, &reader)) {
-                Ok(Some((_, proof)))
-                    if !store
-                        .committee
-                        .get_coding_committee(&proof.certificate.headers[0])
-                        .has_same_voters(&store.committee) =>
-                {
+                Ok(Some((_, proof))) if lacks_holders(&proof, step) => {
                     round.lock().has_foreign_range = true;
                 }
                 Ok(Some((batches, proof))) => {
@@ -107,6 +102,14 @@ impl<'a> EncodingRound<'a> {
             self.output_allowance_bytes.saturating_sub(shard.content.len() as u64);
         self.shards.push(shard);
     }
+}
+
+/// M13: `quorum_delivered` proves nothing for a range of an epoch with other voters.
+fn lacks_holders(proof: &RangeProof, step: &Step) -> bool {
+    let (store, last) = (&step.reader.store, &proof.certificate.headers[0]);
+    let committee = store.committee.get_coding_committee(last);
+    !committee.has_same_voters(&store.committee)
+        && !step.request.has_shard_holders(last, store.identity.node(), committee)
 }
 
 /// The range that `last` closes. Fails with [`StorageError::Deleted`] if the log lacks a part of it.

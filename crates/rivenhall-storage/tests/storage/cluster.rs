@@ -5,8 +5,9 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use rivenhall_protocol::{
-    CommitId, Committee, Cursor, Limits, Member, MessageId, NodeId, Output, PeerMessage, Replica,
-    Sequence, SessionId, Settings, SigningKey, SnapshotMessage, SnapshotOffer, SubmissionBuilder,
+    Approver, Ballot, Change, CommitId, Committee, Cursor, Limits, Member, MessageId, NodeId,
+    Output, PeerMessage, Proposal, Replica, Sequence, SessionId, Settings, SigningKey,
+    SnapshotMessage, SnapshotOffer, SubmissionBuilder, UnverifiedMessage,
 };
 use rivenhall_storage::{
     ArchiveBackend, ArchiveContext, ArchiveOptions, Archiver, Maintainer, MemoryArchive,
@@ -51,7 +52,15 @@ pub(crate) fn create_committee(node_count: u16, range_bytes: usize) -> Arc<Commi
         range_bytes,
         ..Limits::default()
     };
-    Arc::new(Committee::new((0..node_count).map(create_member).collect(), limits).unwrap())
+    let committee = Committee::new((0..node_count).map(create_member).collect(), limits).unwrap();
+    let get_entry =
+        |node| (committee.firm_name(node).into(), create_governance_key(node).public_key());
+    let keys = committee.node_ids().map(get_entry).collect();
+    Arc::new(committee.with_governance_keys(keys).unwrap())
+}
+
+fn create_governance_key(node: NodeId) -> SigningKey {
+    create_key(NodeId(node.0 + 128))
 }
 
 pub(crate) fn format_file_system(committee: &Committee, node: NodeId) -> MemoryFileSystem {
@@ -220,6 +229,32 @@ impl Cluster {
         replica.handle_submission(SessionId(self.session_count), builder.finish().unwrap());
     }
 
+    /// Every voter's firm approves `change`. Returns once every voter that is not isolated has entered its epoch.
+    pub(crate) fn apply_change(&mut self, change: Change) {
+        let committee = self.nodes[0].replica.durable_state().committee().clone();
+        let proposal = Proposal::new(&committee, 0, Some(change));
+        let approve = |node| {
+            proposal.approve(
+                Approver::Firm(committee.firm_name(node).into()),
+                &create_governance_key(node),
+            )
+        };
+        let mut approvals = Vec::from_iter(committee.voter_ids().map(approve));
+        approvals.sort_by(|first, second| first.approver.cmp(&second.approver));
+        let ballot = Ballot { proposal, approvals }.verify(&committee).unwrap();
+        self.nodes[0].replica.submit_ballots(CommitId(0), &[ballot], false).unwrap();
+        self.run_until(|cluster| {
+            cluster.list_running_voters().all(|it| {
+                it.replica.durable_state().entered_committee().epoch() > committee.epoch()
+            })
+        });
+    }
+
+    fn list_running_voters(&self) -> impl Iterator<Item = &Node> {
+        let voters = self.nodes[0].replica.durable_state().committee().voter_ids();
+        voters.filter(|&id| Some(id) != self.isolated).map(|id| &self.nodes[id.index()])
+    }
+
     pub(crate) fn restart_node(
         &mut self,
         id: NodeId,
@@ -293,10 +328,10 @@ impl Cluster {
 
     pub(crate) fn run_until_delivered(&mut self) {
         let deadline = self.now + Duration::from_secs(60);
-        while self.committee.node_ids().any(|id| {
-            Some(id) != self.isolated
-                && self.nodes[id.index()].reader.get_delivered_cursor() != self.published
-        }) {
+        while self
+            .list_running_voters()
+            .any(|it| it.reader.get_delivered_cursor() != self.published)
+        {
             assert!(
                 self.now < deadline,
                 "{:?} is not delivered after 60 simulated seconds",
@@ -362,7 +397,11 @@ impl Cluster {
         frames.sort_by_key(|(sender, receiver, _)| sender.0 ^ receiver.0);
         for (sender, receiver, frame) in frames {
             if self.isolated.is_none_or(|node| node != sender && node != receiver) {
-                let mut message = PeerMessage::decode(frame, &self.committee).unwrap();
+                let (bundle, committee) = (
+                    [UnverifiedMessage::Frame(frame)],
+                    self.nodes[receiver.index()].reader.committee(),
+                );
+                let mut message = PeerMessage::decode_bundle(bundle, committee).unwrap().remove(0);
                 if let PeerMessage::Snapshot(message) = &mut message
                     && let SnapshotMessage::Offer(offer) = Arc::make_mut(message)
                 {

@@ -113,6 +113,48 @@ fn absent_node_gets_the_rest_of_a_range_whose_stable_start_is_deleted() {
     assert_absent_node_catches_up(create_compacted_cluster(4 * RANGE_BYTES));
 }
 
+/// Chain 0 sends 16 batches of 32 KiB before the removal and 32 afterwards.
+fn remove_nodes_without_member(removed_nodes: &[u16]) -> Cluster {
+    let mut cluster = Cluster::with_committee(create_committee(10, RANGE_BYTES), |_| OPTIONS);
+    cluster.run_until_ready();
+    cluster.isolate_node(ABSENT);
+    for number in 1..=48 {
+        cluster.publish(NodeId(0), "p", number..=number, |it| vec![it as u8; 32 << 10]);
+        (0..10).for_each(|_| cluster.run_step());
+        if number == 16 {
+            assert_eq!(list_shard_files(&cluster, HOLDER), [""; 0]);
+            let removed_nodes = removed_nodes.iter().copied().map(NodeId).collect();
+            cluster.apply_change(Change { removed_nodes, ..Change::default() });
+        }
+    }
+    cluster
+}
+
+/// `k` falls from 3 to 2.
+#[test]
+fn m13_ranges_are_compacted_and_rebuilt_across_a_removal() {
+    let mut cluster = remove_nodes_without_member(&[8]);
+    cluster.run_until_delivered();
+    let expected = collect_batches(&cluster.nodes[0]);
+    cluster.reconnect_node();
+    cluster.blocked_link = Some((NodeId(8), ABSENT));
+    cluster.run_until_delivered();
+
+    let returned = &cluster.nodes[ABSENT.index()];
+    assert!(collect_batches(returned) == expected);
+    assert!(returned.replica.status_view().counters().get(Counter::RangeRebuilt) > 16);
+    cluster.run_until(|cluster| list_shard_files(cluster, HOLDER).is_empty());
+}
+
+/// The six other voters are a quorum of the next epoch, and not of the first.
+#[test]
+fn m13_range_stays_whole_once_too_few_of_its_voters_remain() {
+    let cluster = remove_nodes_without_member(&[6, 7, 8]);
+    let status = cluster.nodes[HOLDER.index()].replica.status_view().get_status();
+    assert!(status.retention.disk.is_under_pressure());
+    assert_eq!(list_shard_files(&cluster, HOLDER), [""; 0]);
+}
+
 /// The backlog arrives faster than it is compacted, and each shard exceeds the reserve of one segment.
 #[test]
 fn returning_node_compacts_its_backlog_while_another_member_is_absent() {

@@ -172,6 +172,7 @@ impl Retention {
             refetched: disseminator.refetcher.take_results(),
             quorum_delivered: self.peer_progress.quorum_delivered.clone(),
             correctable: self.peer_progress.correctable.clone(),
+            peer_reports: self.peer_progress.reports.clone(),
             restored_ranges: disseminator.ranges.restoration.take_ranges(),
             uncertified_batch: state.list_uncertified_own_indexes().next(),
             pinned: pinned.collect(),

@@ -21,6 +21,7 @@ pub(super) struct PeerProgress {
     pub(super) stable: Position,
     pub(super) quorum_delivered: Position,
     pub(super) correctable: Position,
+    pub(super) reports: Vec<(NodeId, Arc<Progress>)>,
     pub(super) holding_peers: Vec<NodeId>,
     /// G5: the store raises the peers' releases to this only together with their proofs.
     released_by_all: Position,
@@ -50,6 +51,10 @@ impl PeerProgress {
         [self.quorum_delivered, self.correctable] =
             [committee.quorum(), compute_correction_quorum(committee)]
                 .map(|rank| select_delivered_heights(rank, tally, releases.state));
+        let peers = committee.voter_ids().filter(|&peer| peer != releases.state.node());
+        self.reports = peers
+            .filter_map(|peer| Some((peer, tally.get_newest_ack(peer)?.progress.clone())))
+            .collect();
         let get_proof = |node| {
             let (statement, progress) = releases.find_peer_release(node)?;
             Some(ReleaseProof { statement: statement.clone(), progress: progress.clone() })
