@@ -355,6 +355,25 @@ fn u3_two_acked_contents_block_no_entry_into_an_epoch() {
 }
 
 #[test]
+fn u3_change_of_the_committee_frees_a_firm_with_two_acked_contents() {
+    let fixture = create_governed_fixture(4, 2).into_legacy();
+    let chains =
+        [(0, "a"), (1, "b")].map(|(sender, it)| create_legacy_chain(&fixture, sender, &[it]));
+    let mut cluster = Cluster::new(&fixture);
+    for (index, node) in cluster.nodes.iter_mut().enumerate() {
+        upgrade_node(&fixture, node, &[&chains[index % 2]]);
+    }
+    cluster.run_for(120 * SECOND);
+    assert_eq!([0, 1].map(|chain| cluster.list_sequences(chain)), [[0; 4]; 2]);
+
+    cluster.submit_change(2, change_window(64));
+    cluster.run_for(60 * SECOND);
+    cluster.nodes[0].submit_numbers(1, 2..=2, "c");
+    cluster.run_for(10 * SECOND);
+    assert_eq!([0, 1].map(|chain| cluster.list_sequences(chain)), [[2; 4], [1; 4]]);
+}
+
+#[test]
 fn u4_legacy_batches_end_a_window_after_the_upgrade_unless_an_honest_peer_has_acked_more() {
     let (fixture, mut node) = create_observer();
     let chain = fixture.create_chain(2, 6, "a");

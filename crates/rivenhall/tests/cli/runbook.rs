@@ -276,6 +276,53 @@ async fn full_cluster_removes_the_node_that_holds_its_data_and_seals_its_chain()
 }
 
 #[tokio::test]
+async fn promotion_waits_for_a_lagging_learner_and_a_voter_misses_three_changes() {
+    let workspace = Workspace::generate_small_cluster(4);
+    let port = workspace.base_port() + 12;
+    workspace.write_file("input", ("x".repeat(200_000) + "\n").repeat(200));
+    let scenario = format!(
+        r#"{GOVERNANCE_FUNCTIONS}
+        sed -i 's/20GiB/24MiB/; s/^discard_unread_messages = .*/discard_unread_messages = true/' node-*/node.toml
+        start_nodes 0 1 2 3
+        FIRM=echo FIRM_DIRECTORY=echo NODE=4 REGION=Lagos
+        PEER_ADDRESS=127.0.0.1:{port} GRPC_ADDRESS=127.0.0.1:$(({port} + 1)) HTTP_ADDRESS=127.0.0.1:$(({port} + 2))
+        run_block_1
+        run_block_2
+        cp committee.toml echo
+        approve firm-0 firm-1 echo
+        ln -s echo/node-4 node-4
+        rivenhall client issue --dir echo operator --admin --subscribe '>' --publish '>'
+        run_block_3
+        NEW_PROFILE=echo/client-operator/client.toml
+        until rivenhall status --profile $NEW_PROFILE | grep '^State: .* a learner'; do sleep; done
+
+        # The input exceeds the voters' disks.
+        systemctl stop rivenhall@4
+        rivenhall publish --profile $PROFILE --subject test --timeout 140s --lines < input > receipts
+        run_block_4
+        approve firm-0 firm-1 &
+        approval=$!
+        until rivenhall committee status --profile $PROFILE | grep -E '^Waiting for nodes: +4$'; do sleep; done
+        systemctl start rivenhall@4
+        wait $approval
+        epoch=2
+        rivenhall publish --profile $NEW_PROFILE --subject test --timeout 100s --lines <<< promoted
+
+        systemctl stop rivenhall@3
+        echo limits.window_batches = 64 > limits.toml
+        for change in '--remove 2' '--seal 2 --absent 3' '--limits limits.toml'; do
+          rivenhall committee propose --profile $PROFILE $change --output proposal.toml
+          approve firm-0 firm-1 echo
+        done
+        systemctl stop rivenhall@1
+        systemctl start rivenhall@3
+        until rivenhall status --profile $PROFILE | grep -E '^3 +firm-1 +connected'; do sleep; done
+        rivenhall publish --profile $NEW_PROFILE --subject test --timeout 100s --lines <<< returned"#
+    );
+    run_section(&workspace, "Adding a node", &scenario, &[r#""id":"4:1""#, r#""id":"4:2""#]).await;
+}
+
+#[tokio::test]
 async fn observer_serves_everything_holds_no_retention_and_is_never_promoted() {
     let workspace = Workspace::generate_small_cluster(4);
     let port = workspace.base_port() + 12;
