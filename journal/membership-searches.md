@@ -113,7 +113,9 @@ ok transition/mutation/RecoveredNodeSignsRetirement/seal-disk-loss: 445258 state
     a seal omits a confirmed batch: Ack(0, "A1"), Ack(1, "A1"), SignFinalAck(0), SignFinalAck(1), Enter(0), Enter(1), Endorse(0, "A1"), LoseDisk(0), ExpireTimeout, RecordAnnouncement(2), RecordAnnouncement(1), Ack(2, "A1"), Endorse(1, "A1"), Deliver(1, "A1"), SignFinalAck(2), Enter(2), LearnEpoch(0, 1), Recover(0), Retire(2), Retire(0), Retire(1), Deliver(2, "A1"), DecideEpochTwo { seal: "empty" }
 ```
 
-## seals
+## seals, with retirements
+
+This model was replaced after 73f6dfe4.
 
 ```text
 ok seals/exhaustive/seven: 1492 states, 0 s
@@ -209,4 +211,111 @@ ok joining/mutation/FinalNodeResponds/replace-two: 388 states, 0 s
     a node that has signed acks starts settled: SignFinalAck(3), SignFinalAck(4), SignFinalAck(2), SignFinalAck(0), Enter(3), Enter(4), Enter(2), SignFinalAck(1), JoinerAnnounces, RecordJoiner(3), RecordJoiner(4), RecordJoiner(2), JoinerSigns, JoinerLosesDisk, Respond(0), Respond(1)
 ok joining/mutation/EnterWithoutAnnouncement/replace-two: 3108 states, 0 s
     a node that has signed acks starts settled: SignFinalAck(3), SignFinalAck(4), SignFinalAck(2), JoinerAnnounces, RecordJoiner(3), RecordJoiner(0), RecordJoiner(1), SignFinalAck(0), Enter(4), Enter(3), Enter(2), SignFinalAck(1), Enter(0), Enter(1), JoinerSigns, JoinerLosesDisk, Respond(4), RecordJoiner(4), Respond(2)
+```
+
+## seals, as built
+
+```text
+ok seals/exhaustive/four-two-losses: 126857 states, 0 s
+ok seals/exhaustive/five-loss: 27163 states, 0 s
+ok seals/exhaustive/five-removed-loss: 74775 states, 0 s
+ok seals/exhaustive/seven: 211 states, 0 s
+ok seals/exhaustive/seven-absent: 896 states, 0 s
+ok seals/exhaustive/seven-loss: 192172 states, 2 s
+ok seals/exhaustive/seven-forked-loss: 126982 states, 1 s
+ok seals/exhaustive/seven-absent-loss: 1746905 states, 23 s
+ok seals/exhaustive/five-two-losses: 1641751 states, 20 s
+ok seals/random/seven-one-liar-two-losses: 6081781 states, 31 s
+ok seals/random/seven-two-losses: 5458518 states, 20 s
+ok seals/random/ten-absent-two-losses: 7919663 states, 75 s
+ok seals/mutation/ApprovalStopsNothing/seven: 210 states, 0 s
+    a voter that is not absent halts: RecordBallot(0), Deliver(0), RecordBallot(1), RecordBallot(2), RecordBallot(3), RecordBallot(4), Accept(1), Accept(2), Accept(3)
+ok seals/mutation/VoterNeedNotStop/seven: 77 states, 0 s
+    a seal omits a shown batch: Deliver(0), Deliver(1), Show(0), RecordBallot(2), RecordBallot(3), RecordBallot(4), Accept(2), Deliver(2), Accept(3), Accept(4)
+ok seals/mutation/VoterMayBeBeyond/seven: 48 states, 0 s
+    a seal omits a shown batch: Deliver(0), Deliver(1), Show(0), RecordBallot(2), RecordBallot(3), RecordBallot(4), RecordBallot(0), RecordBallot(1), Accept(2), Deliver(2), Accept(3), Accept(4)
+ok seals/mutation/QuorumOfVoters/seven: 95 states, 0 s
+    a seal omits a shown batch: Deliver(0), Deliver(1), Show(0), RecordBallot(2), RecordBallot(3), RecordBallot(4), Accept(2), Deliver(2), Accept(3), Accept(4)
+ok seals/mutation/ResumeAtFewerClaims/seven: 212 states, 0 s
+    a seal omits a shown batch: RecordBallot(0), Deliver(0), RecordBallot(1), Deliver(1), Show(0), RecordBallot(2), RecordBallot(3), RecordBallot(4), Accept(2), Accept(3), Accept(4)
+ok seals/mutation/ExtraAbsentVoter/seven-absent: 179 states, 0 s
+    a seal omits a shown batch: Deliver(4), Deliver(5), RecordBallot(4), RecordBallot(5), RecordBallot(0), RecordBallot(1), RecordBallot(2), RecordBallot(3), Accept(0), Deliver(0), Show(0), Accept(1), Deliver(1), Accept(2), Deliver(2), Accept(3)
+ok seals/mutation/NoAbsentVoters/seven-absent: 208 states, 0 s
+    no change is possible: Deliver(5), RecordBallot(5), RecordBallot(0), RecordBallot(1), RecordBallot(2), RecordBallot(3), RecordBallot(4)
+ok seals/mutation/ExtraRemovedReporter/five-removed-loss: 71017 states, 1 s
+    a seal omits a shown batch: Deliver(0), Show(0), LoseDisk(0), RecordLoss(1, 0), RecordLoss(2, 0), RecordLoss(3, 0), RecordLoss(4, 0), RecordBallot(1), RecordBallot(2), RecordBallot(3), RecordBallot(4), Recover { node: 0, is_adopted: false }, Settle(0), RecordBallot(0), Accept(1), Accept(2), Accept(3), Accept(4)
+ok seals/mutation/ResumeAtClaimsOfLostDisks/five-loss: 21567 states, 0 s
+    a seal omits a shown batch: Deliver(0), LoseDisk(0), RecordLoss(1, 0), RecordLoss(2, 0), RecordLoss(3, 0), Recover { node: 0, is_adopted: false }, RecordBallot(1), Deliver(1), RecordBallot(2), RecordBallot(3), Settle(0), RecordBallot(0), Accept(2), Accept(3), Deliver(2), Show(1), Deliver(3), Accept(0)
+ok seals/mutation/RecoveryEndsBeyondSeal/five-loss: 25833 states, 0 s
+    a voter that is not absent halts: RecordBallot(1), RecordBallot(2), RecordBallot(3), RecordBallot(0), LoseDisk(0), Deliver(0), Accept(1), Accept(2), Accept(3), RecordLoss(1, 0), RecordLoss(2, 0), RecordLoss(3, 0), RecordBallot(0), Recover { node: 0, is_adopted: true }
+ok seals/mutation/AdoptionIsVote/four-two-losses: 40831 states, 0 s
+    a voter that is not absent halts: LoseDisk(0), RecordLoss(2, 0), RecordBallot(2), RecordLoss(1, 0), RecordBallot(1), RecordBallot(0), Recover { node: 0, is_adopted: true }, DropAdoption(0), Accept(1), LoseDisk(1), Deliver(1), RecordLoss(2, 1), RecordLoss(1, 0), RecordBallot(1), RecordLoss(0, 1), Recover { node: 1, is_adopted: false }
+ok seals/mutation/VoterMayLackIncarnation/seven-forked-loss: 113667 states, 2 s
+    a seal omits a shown batch: Deliver(0), LoseDisk(0), RecordLoss(1, 0), RecordLoss(2, 0), RecordLoss(3, 0), Recover { node: 0, is_adopted: false }, RecordBallot(4), Deliver(4), RecordLoss(4, 0), RecordBallot(1), Deliver(1), RecordBallot(2), RecordBallot(3), RecordBallot(0), Accept(2), Deliver(2), Show(1), Accept(3), Deliver(3), Accept(0)
+ok seals/mutation/AdoptionStays/seven-one-liar-two-losses: 60 states, 0 s
+    no change is possible: RecordBallot(1), RecordBallot(0), RecordBallot(4), Deliver(5), RecordBallot(5), LoseDisk(0), RecordLoss(1, 0), RecordLoss(5, 0), RecordLoss(3, 0), RecordBallot(0), RecordLoss(4, 0), RecordBallot(2), RecordLoss(2, 0), Recover { node: 0, is_adopted: true }, LoseDisk(1), RecordLoss(1, 0), RecordLoss(4, 1), RecordLoss(5, 1), RecordLoss(0, 1), RecordLoss(2, 1), RecordBallot(1), RecordLoss(3, 1), Recover { node: 1, is_adopted: true }, RecordBallot(3)
+```
+
+## reports
+
+```text
+ok reports/exhaustive/same-none: 13251 states, 0 s
+ok reports/exhaustive/same-crash: 9937 states, 0 s
+ok reports/exhaustive/same-loss: 1348532 states, 5 s
+ok reports/exhaustive/early-none: 648003 states, 3 s
+ok reports/exhaustive/early-crash: 433726 states, 1 s
+ok reports/exhaustive/late-none: 580226 states, 3 s
+ok reports/exhaustive/late-crash: 436667 states, 2 s
+ok reports/random/early-loss: 5466686 states, 9 s
+ok reports/random/late-loss: 5465802 states, 10 s
+ok reports/random/replaced-none: 5400000 states, 13 s
+ok reports/random/replaced-loss: 6667233 states, 12 s
+ok reports/random/replaced-crash: 5258198 states, 9 s
+ok reports/random/seven-loss: 9061813 states, 23 s
+ok reports/random/seven-crash: 7291820 states, 30 s
+ok reports/mutation/FinalAcksOfLatestEpochCount/same-none: 258 states, 0 s
+    a node enters an epoch without a confirmed batch: LearnSuccession(1), LearnSuccession(2), Enter(1), Enter(2), LearnSuccession(1), LearnSuccession(2), Enter(1), Deliver(2), Enter(2), LearnSuccession(0), Enter(0), Deliver(0), Confirm(0)
+ok reports/mutation/EntryOmitsDeliveries/same-none: 922 states, 0 s
+    a node enters an epoch without a confirmed batch: LearnSuccession(1), LearnSuccession(2), Enter(1), Enter(2), LearnSuccession(1), Deliver(2), LearnSuccession(2), Enter(2), Enter(1), LearnSuccession(0), Enter(0), Deliver(0), Confirm(0)
+ok reports/mutation/ShowWithOwnReport/same-crash: 72 states, 0 s
+    a node publishes without a batch that it has shown: LearnSuccession(1), LearnSuccession(2), Enter(1), Enter(2), LearnSuccession(1), LearnSuccession(2), Enter(1), Enter(2), Deliver(1), LearnSuccession(0), Enter(0), LearnSuccession(0), ShowAndCrash { latest_epoch: 2 }, PassBarrier, Deliver(2), Enter(0)
+ok reports/mutation/NoStartBarrier/same-crash: 17 states, 0 s
+    a node publishes without a batch that it has shown: LearnSuccession(1), LearnSuccession(2), Enter(1), Enter(2), LearnSuccession(1), LearnSuccession(2), Enter(1), Enter(2), Deliver(1), Deliver(2), LearnSuccession(0), Enter(0), LearnSuccession(0), ShowAndCrash { latest_epoch: 2 }, PassBarrier, Enter(0)
+ok reports/mutation/IgnoreIncarnations/same-loss: 171140 states, 1 s
+    a node enters an epoch without a confirmed batch: LearnSuccession(1), LearnSuccession(2), Enter(1), Enter(2), Deliver(1), LearnSuccession(0), Enter(0), LearnSuccession(0), LoseDisk, RecordLoss(2), LearnSuccession(2), Enter(2), RecordLoss(1), LearnSuccession(1), Enter(1), LearnSuccession(0), Deliver(0), Recover, Confirm(0)
+ok reports/mutation/EarlierVotersCount/replaced-none: 802 states, 0 s
+    a node enters an epoch without a confirmed batch: LearnSuccession(3), LearnSuccession(0), Deliver(3), Deliver(1), Confirm(3), LearnSuccession(1), Enter(1), Enter(3), LearnSuccession(4), LearnSuccession(2), Enter(2), Enter(4), LearnSuccession(3), Enter(0), LearnSuccession(0), Enter(3), LearnSuccession(4), Enter(4)
+ok reports/mutation/ShowBeforeSuccessionIsDurable/replaced-crash: 5501 states, 0 s
+    a node publishes without a batch that it has shown: Deliver(4), LearnSuccession(2), LearnSuccession(3), Deliver(1), LearnSuccession(4), LearnSuccession(1), Enter(4), Enter(1), Deliver(3), Enter(3), ShowAndCrash { latest_epoch: 1 }, PassBarrier
+```
+
+## succession, with adopted and dropped acceptances
+
+```text
+ok succession/exhaustive/four: 4540020 states, 40 s
+ok succession/random/five: 3687614 states, 12 s
+ok succession/random/seven: 4392100 states, 19 s
+ok succession/random/seven-one-liar: 5094912 states, 26 s
+ok succession/mutation/ApproveTwice/four: 63985 states, 0 s
+    two successors: LoseDisk(0), RecordAnnouncement(1), RecordAnnouncement(2), Recover(0), RecordAttempt { node: 1, attempt: 2 }, RecordAttempt { node: 2, attempt: 1 }, RecordAttempt { node: 0, attempt: 1 }, Approve { attempt: 1, proposal: 2, firm_count: 2 }, Accept { node: 2, attempt: 1, proposal: 2 }, Accept { node: 0, attempt: 1, proposal: 2 }, Approve { attempt: 1, proposal: 1, firm_count: 2 }, RecordAttempt { node: 2, attempt: 2 }, Approve { attempt: 2, proposal: 2, firm_count: 3 }, Approve { attempt: 2, proposal: 1, firm_count: 3 }, Accept { node: 2, attempt: 2, proposal: 2 }, Accept { node: 1, attempt: 2, proposal: 1 }, RecordAttempt { node: 0, attempt: 2 }, Accept { node: 0, attempt: 2, proposal: 1 }
+ok succession/mutation/ApprovalsDecide/four: 15 states, 0 s
+    two successors: LoseDisk(0), RecordAnnouncement(1), RecordAnnouncement(2), Recover(0), RecordAttempt { node: 1, attempt: 2 }, RecordAttempt { node: 2, attempt: 2 }, Approve { attempt: 2, proposal: 2, firm_count: 3 }, Accept { node: 1, attempt: 2, proposal: 2 }, Accept { node: 2, attempt: 2, proposal: 2 }, RecordAttempt { node: 0, attempt: 2 }, Accept { node: 0, attempt: 2, proposal: 2 }, Approve { attempt: 0, proposal: 1, firm_count: 2 }
+ok succession/mutation/SingleAttempt/four: 114 states, 0 s
+    no successor: Approve { attempt: 0, proposal: 2, firm_count: 2 }
+ok succession/mutation/NoCarryOver/four: 4917 states, 0 s
+    two successors: LoseDisk(0), RecordAnnouncement(1), RecordAnnouncement(2), Recover(0), RecordAttempt { node: 1, attempt: 2 }, RecordAttempt { node: 2, attempt: 1 }, RecordAttempt { node: 0, attempt: 1 }, Approve { attempt: 1, proposal: 2, firm_count: 2 }, Accept { node: 2, attempt: 1, proposal: 2 }, Accept { node: 0, attempt: 1, proposal: 2 }, RecordAttempt { node: 2, attempt: 2 }, Approve { attempt: 2, proposal: 1, firm_count: 3 }, DropAcceptance { node: 2, attempt: 2 }, Accept { node: 2, attempt: 2, proposal: 1 }, Accept { node: 1, attempt: 2, proposal: 1 }
+ok succession/mutation/AcceptAfterAnnouncement/four: 163 states, 0 s
+    two successors: LoseDisk(0), RecordAnnouncement(1), RecordAnnouncement(2), Recover(0), RecordAttempt { node: 1, attempt: 2 }, RecordAttempt { node: 2, attempt: 2 }, Approve { attempt: 2, proposal: 2, firm_count: 3 }, Accept { node: 1, attempt: 2, proposal: 2 }, RecordAttempt { node: 0, attempt: 2 }, Approve { attempt: 0, proposal: 1, firm_count: 2 }, Accept { node: 2, attempt: 0, proposal: 1 }, Accept { node: 0, attempt: 0, proposal: 1 }, DropAcceptance { node: 2, attempt: 2 }, DropAcceptance { node: 0, attempt: 2 }, Accept { node: 2, attempt: 2, proposal: 2 }
+ok succession/mutation/SupersededAcceptanceCounts/four: 298038 states, 1 s
+    two successors: RecordAttempt { node: 1, attempt: 2 }, RecordAttempt { node: 2, attempt: 1 }, RecordAttempt { node: 0, attempt: 1 }, Approve { attempt: 1, proposal: 2, firm_count: 2 }, Accept { node: 2, attempt: 1, proposal: 2 }, RecordAttempt { node: 2, attempt: 2 }, RecordAttempt { node: 0, attempt: 2 }, LoseDisk(0), Approve { attempt: 2, proposal: 1, firm_count: 3 }, RecordAnnouncement(2), DropAcceptance { node: 2, attempt: 2 }, Accept { node: 2, attempt: 2, proposal: 1 }, RecordAnnouncement(1), Recover(0), Accept { node: 1, attempt: 2, proposal: 1 }
+ok succession/mutation/DropRepeatedAcceptance/four: 17459 states, 0 s
+    two successors: LoseDisk(0), RecordAnnouncement(1), RecordAnnouncement(2), Recover(0), RecordAttempt { node: 1, attempt: 2 }, Approve { attempt: 0, proposal: 2, firm_count: 2 }, Accept { node: 2, attempt: 0, proposal: 2 }, Accept { node: 0, attempt: 0, proposal: 2 }, RecordAttempt { node: 2, attempt: 1 }, RecordAttempt { node: 2, attempt: 2 }, RecordAttempt { node: 0, attempt: 1 }, Approve { attempt: 1, proposal: 2, firm_count: 2 }, DropAcceptance { node: 2, attempt: 1 }, DropAcceptance { node: 0, attempt: 1 }, Accept { node: 0, attempt: 1, proposal: 2 }, Approve { attempt: 2, proposal: 1, firm_count: 3 }, Accept { node: 2, attempt: 2, proposal: 1 }, Accept { node: 1, attempt: 2, proposal: 1 }
+ok succession/mutation/IgnoreIncarnations/four: 324217 states, 1 s
+    two successors: RecordAttempt { node: 1, attempt: 2 }, RecordAttempt { node: 2, attempt: 1 }, RecordAttempt { node: 0, attempt: 1 }, Approve { attempt: 1, proposal: 2, firm_count: 2 }, Accept { node: 0, attempt: 1, proposal: 2 }, LoseDisk(0), RecordAnnouncement(2), Accept { node: 2, attempt: 1, proposal: 2 }, RecordAttempt { node: 2, attempt: 2 }, RecordAnnouncement(1), Recover(0), Approve { attempt: 2, proposal: 1, firm_count: 3 }, DropAcceptance { node: 2, attempt: 2 }, Accept { node: 2, attempt: 2, proposal: 1 }, Accept { node: 1, attempt: 2, proposal: 1 }
+ok succession/mutation/RecoveryForgetsAcceptance/four: 372701 states, 1 s
+    two successors: RecordAttempt { node: 1, attempt: 2 }, RecordAttempt { node: 2, attempt: 1 }, RecordAttempt { node: 0, attempt: 1 }, Approve { attempt: 1, proposal: 2, firm_count: 2 }, Accept { node: 2, attempt: 1, proposal: 2 }, Accept { node: 0, attempt: 1, proposal: 2 }, LoseDisk(0), RecordAnnouncement(2), RecordAttempt { node: 2, attempt: 2 }, RecordAnnouncement(1), Recover(0), Approve { attempt: 2, proposal: 1, firm_count: 3 }, DropAcceptance { node: 2, attempt: 2 }, Accept { node: 2, attempt: 2, proposal: 1 }, Accept { node: 1, attempt: 2, proposal: 1 }
+ok succession/mutation/RecoveryForgetsAnnouncement/four: 688042 states, 2 s
+    two successors: RecordAttempt { node: 1, attempt: 2 }, RecordAttempt { node: 2, attempt: 1 }, RecordAttempt { node: 0, attempt: 2 }, LoseDisk(0), Approve { attempt: 2, proposal: 2, firm_count: 3 }, RecordAnnouncement(2), RecordAnnouncement(1), Recover(0), Accept { node: 1, attempt: 2, proposal: 2 }, RecordAttempt { node: 0, attempt: 1 }, Approve { attempt: 1, proposal: 1, firm_count: 2 }, Accept { node: 2, attempt: 1, proposal: 1 }, Accept { node: 0, attempt: 1, proposal: 1 }, RecordAttempt { node: 2, attempt: 2 }, Accept { node: 2, attempt: 2, proposal: 2 }
+ok succession/mutation/DropAdoptedAcceptance/four: 495678 states, 2 s
+    two successors: RecordAttempt { node: 1, attempt: 2 }, RecordAttempt { node: 2, attempt: 1 }, RecordAttempt { node: 0, attempt: 1 }, Approve { attempt: 1, proposal: 2, firm_count: 2 }, Accept { node: 2, attempt: 1, proposal: 2 }, Accept { node: 0, attempt: 1, proposal: 2 }, LoseDisk(0), RecordAnnouncement(2), RecordAttempt { node: 2, attempt: 2 }, RecordAnnouncement(1), Recover(0), LowerAdoption(0), Approve { attempt: 2, proposal: 1, firm_count: 3 }, DropAcceptance { node: 2, attempt: 2 }, Accept { node: 2, attempt: 2, proposal: 1 }, Accept { node: 1, attempt: 2, proposal: 1 }
 ```

@@ -1,7 +1,7 @@
 # Membership changes
 
-**State: the product changes limits, and nodes join, leave and are sealed.** `docs/rules.md` has those rules. M7 and M9 there are not
-the model-checked ones below, and are [only argued](#seals-without-endorsements). M8 and M14 differ too: see [retirement](retirement.md).
+**State: the product changes limits, and nodes join, leave and are sealed.** `docs/rules.md` has those rules. M7 to M10 and M14 there differ from
+the design below. [The seal](#seals-without-endorsements), [the reports across epochs](#reports-across-epochs) and [retirement](retirement.md) have their own models, as built.
 
 ## Problem
 
@@ -288,9 +288,8 @@ ended epoch until then; publishing had stopped before.
 
 **Checked.** A quarter of the simulator's seeds add up to two nodes, promote, remove and seal them beside all other faults. They found that a promoted
 learner lost its permission to skip. Real processes found what they did not: a table of held space kept the size that it had at a segment's start.
-The directed tests detect 55 of the 56 mutants of the M rules and O10, and miss "M10 acceptance is not adopted".
-**Not checked:** no test compacts or rebuilds a range across a change of voters, no released
-cluster has added a node, and no change has run on more than 8 real nodes.
+The directed tests detected 55 of the 56 mutants of the M rules and O10, and missed "M10 acceptance is not adopted", because the node accepted again before its first ack.
+[Later tests](#liveness-around-a-change) cover that, compaction and a released cluster.
 
 ## Seals without endorsements
 
@@ -306,6 +305,57 @@ The price is liveness: a seal needs operators if a batch appears meanwhile, or i
 - The simulator showed that an abandoned seal stops its chain for good, and with it a sibling's closing handover. Nothing short of a later approved change proves it undecided.
 - With the absent voters inside the change, one liar could have blocked all governance. It answers one node, which accepts, and is then silent. M4 makes every
   later attempt repeat that change. They are now part of the proposal, so the next attempt can name the liar.
+
+### What its model found
+
+That rule was first only argued. The `seals` model now checks it as built, and replaces the model of the rule with retirements (at 73f6dfe4). It has one certified
+batch beyond an approved seal, which a liar or a leaked key can reveal at any time, absent and removed voters, B10 or a forked chain, and two disk losses in turn.
+Without a disk loss the rule was safe. With one, it could drop a shown batch or halt a voter in four ways. The first three came from reading the code for the
+model, which then confirmed them; each is now a mutation.
+
+| Defect | Mutation | Fix |
+|---|---|---|
+| A recovery accepted any approved change, without M3's or M9's checks. Recoveries in turn could decide a seal that no node had checked. | `AdoptionIsVote` | An adopted acceptance is only a report. |
+| A lost disk forgot that it had stopped, and the node could deliver the batch before the ballot arrived. | `RecoveryEndsBeyondSeal` | Beyond a seal, a recovery takes no reply with an acceptance. |
+| The claims of a lost disk counted towards the `f+1` at which a node resumes. | `ResumeAtClaimsOfLostDisks` | Only acks count, and none of a disk that is known to be lost. |
+| A voter that had missed the announcement still counted those claims. | `VoterMayLackIncarnation` | Every voter's ack must name the acceptor's incarnations. |
+
+The last clause makes "the chain is settled (S7)" redundant: the model passed without it, so it is gone. It had made a seal wait for the condition that only a seal may bring about.
+
+Two ways to block every later change came out of the same work. M4 repeats a change while no `q` acks are free of acceptances, and a seal that voters have passed is never accepted.
+
+- A liar reports an acceptance that nobody has made, and recovering nodes adopt it (`AdoptionStays`). A node now drops it once `q` replies lack it, since those could have ended its recovery.
+- An acceptance of an earlier attempt made the firms repeat the *highest* approved change, because nodes keep no other. A node now drops an acceptance once another change is approved. The
+  `succession` model checks both, and fails if either is dropped too early (`DropAdoptedAcceptance`, `DropRepeatedAcceptance`).
+
+**What the seal assumes.** Liars and absent nodes number at most `f` (`ExtraAbsentVoter`). A removed node is not asked, so for B10 it counts like a lost disk (`ExtraRemovedReporter`), and a batch that only removed
+nodes have shown can be dropped. A recovering node that gets a hidden certificate before the ballot may halt; it has shown nothing. Refusing the seal while a certificate beyond it is known was rejected: a liar could
+reveal one after the first acceptance, and block the repeated change for good.
+
+## Reports across epochs
+
+B9 counts the reports of the latest epoch, and any ack of an earlier one with the same voters. The `reports` model checks that with M6, M10, B11 and S8: three epochs, one batch, and a disk loss or a crash after
+showing from memory. It found no defect.
+
+| Model | Exhaustive searches | Their states | Random searches of 200,000 runs | Mutations, all detected |
+|---|---|---|---|---|
+| `seals`, as built: 4 to 10 voters | 9 | 3.9 million | 3 | 13 |
+| `reports`: 4 or 7 voters, of which up to two are replaced | 7 | 3.5 million | 7 | 7 |
+| `succession`, with adopted and dropped acceptances | 1 | 4.5 million | 3 | 11 |
+
+Not modelled: a seal across attempts, two certified branches after over `f` leaked keys, and a recovering node's own report (`OwnReport`), which the confirmation model has within one epoch.
+
+## Liveness around a change
+
+| Gap | Result |
+|---|---|
+| A learner that had never started was promoted while a voter recovered, and both waited for `q` peers (seeds 1399, 701963). | Nodes wait for each promoted learner, and no longer count the ack of a lost disk. Without `--absent` for learners, one that answers a single node could block every later attempt. |
+| A firm's second node was promoted while its first stayed a learner, which owns the names and can neither transfer nor be taken over (1971, 700391). | The change is invalid. A handover of a learner's chain would make it hold the firm's expiry time, and another first owner would change the key of several tables. |
+| A promoted learner that lagged needed `--rejoin`. | The promotion waits, and the learner skips meanwhile. A test does that on real processes, and then keeps a voter away for a removal, a seal and a change of limits. |
+| After any change of voters, no node compacted again until the absent member had returned. Under disk pressure, publishing stopped at once. | A range needs a quorum of its own epoch's voters. Its shard then always has a Merkle path; a restored one had used the latest epoch's correction quorum. |
+| No released cluster had added a node. | That of 5fc7d67 now replaces and seals its equivocator in a test. It needed no fix. |
+| Two contents in flight at the upgrade block their firm. | Any change of the committee ends that, such as the introduction of governance keys, because an entry is exempt from U3. Both contents are then certified, as the release would have done. |
+| On full disks, a change waits until the holder is removed or abandoned. | **Not fixed.** A final ack could omit its signer's own pending batches, since an honest sender forks nothing. But a later handover could then drop a certified batch, and S7 relies on the same cover. Space for every window would exceed the budget, of which `f` windows take 15/32. |
 
 ## Rejected alternatives
 

@@ -236,3 +236,16 @@ of the product and one of a check were then fixed. At 394b492, the seeds of CI p
 
 Five random runs on real processes at 9cb8c33 each reached epoch 14 with four added nodes, and had 24 lost disks in all. Their checker reported nothing,
 where a node had [learned no epoch](checks-of-tokens-and-epochs.md) in two of five runs before.
+
+### Their causes
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 701367, 701455 | A final ack's heights were cut to the chains of its epoch. | They include the non-empty chains of later epochs. Always sending all would have made peers without the succession drop each final ack. |
+| 1399, 701963; 1971, 700391 | [A promotion](membership.md#liveness-around-a-change) of a learner that had never started; of a firm's second node alone | The first waits, and the second is invalid. |
+| 700560, 701185 | Two liars replayed a request for ballots at each other's responses, 16 times each: 70 million events per simulated second. | A node responds to a peer once per 100 ms. A real liar could have drawn every ballot with each small frame. |
+| 701965 | No stall. Four of 13 nodes keep announcing, the window is one batch, and the run ends after 153 simulated seconds. | None |
+| 523, after those fixes | [Stacked openings](bugs/openings_fill_pending_limit.md), without a change of members | An acked opening is not superseded. |
+| 2467, after those fixes | A defect of the simulator: only a liar held a promotion's succession, and the firms had started another attempt. A producer required a message of that learner. | After the faults, the operators propose that change again. No check has changed. |
+
+`--member-changes` runs only the seeds in which nodes join or leave.

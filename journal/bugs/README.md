@@ -75,8 +75,9 @@ Lost, old and empty disks (S1 to S7).
 - [empty_start_poisons_intact_disks](empty_start_poisons_intact_disks.md): one start without volumes stopped the committee
 - [last_commit_forks_chain](last_commit_forks_chain.md)
 - [old_disk_forks_id](old_disk_forks_id.md): an old disk beside `f` faults forks a message ID (open)
-- [old_disk_stops_firm](old_disk_stops_firm.md): one equivocation stops its firm's honest nodes (fixed unless no branch has a majority)
+- [old_disk_stops_firm](old_disk_stops_firm.md): one equivocation stops its firm's honest nodes (without a majority on one branch, until a seal)
 - [opening_exceeds_pending_limit](opening_exceeds_pending_limit.md): peers had no space for a recovered node's opening
+- [openings_fill_pending_limit](openings_fill_pending_limit.md): an outage left a chain closed for good
 - [recovery_blames_healthy_node](recovery_blames_healthy_node.md): a recovered node blamed a healthy one
 - [recovery_exceeds_quota](recovery_exceeds_quota.md): superseded batches blocked the recovery of a small node
 - [restore_creates_evidence](restore_creates_evidence.md): a declared restore made an honest node an equivocator
