@@ -247,5 +247,6 @@ where a node had [learned no epoch](checks-of-tokens-and-epochs.md) in two of fi
 | 701965 | No stall. Four of 13 nodes keep announcing, the window is one batch, and the run ends after 153 simulated seconds. | None |
 | 523, after those fixes | [Stacked openings](bugs/openings_fill_pending_limit.md), without a change of members | An acked opening is not superseded. |
 | 2467, after those fixes | A defect of the simulator: only a liar held a promotion's succession, and the firms had started another attempt. A producer required a message of that learner. | After the faults, the operators propose that change again. No check has changed. |
+| 10255, likewise | A seal was approved while most nodes were still in the previous epoch. It kept them from delivering what a final ack reported, so they never entered, and no other attempt had `q` acks. | A seal stops only a node that has entered its epoch. |
 
 `--member-changes` runs only the seeds in which nodes join or leave.

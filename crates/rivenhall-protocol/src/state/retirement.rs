@@ -38,9 +38,9 @@ impl DurableState {
     }
 
     /// Whether the key of `signer` has lost its say over `chain`. That starts with the approval, so a
-    /// voter that has said that it is ready stays free of such statements.
+    /// voter that has said that it is ready stays free of such statements. Before its entry (M6), a node may need them.
     fn is_revoked(&self, signer: NodeId, chain: NodeId) -> bool {
-        let epoch = match self.is_retirement_approved() {
+        let epoch = match self.is_retirement_approved() && !self.has_epoch_ended() {
             true => self.committee.epoch(),
             false => self.committee.first_unretired_epoch(),
         };

@@ -461,6 +461,25 @@ fn m9_node_resumes_only_if_more_than_f_intact_voters_are_beyond_the_seal() {
     assert_eq!([2, 3].map(|signer| receive_report(&mut node, signer)), [0, 1]);
 }
 
+/// Without its entry, the firms could start no other attempt.
+#[test]
+fn m9_approved_seal_keeps_no_node_out_of_its_epoch() {
+    let old = create_governed_fixture(5, 1);
+    let (succession, new) = old.decide_change(change_roles(&[], &[4]));
+    let (mut node, batches) = (Node::new(&old, 0), old.create_chain(4, 1, ""));
+    node.receive_frame(1, &succession);
+    let proposal = Proposal::new(&new.committee, 0, Some(seal_chain(&node, 4, None)));
+    submit_ballots(&mut node, &[approve_by_firms(&proposal, &[0, 1, 2])]).unwrap();
+    node.receive_certified_batches(&batches);
+    for (signer, delivered) in [(1, &[&batches[0]][..]), (2, &[]), (3, &[])] {
+        node.receive_frame(
+            signer,
+            &old.make_final(old.sign_ack(signer, 1, &[&batches[0]], delivered)),
+        );
+    }
+    assert_eq!((node.get_epoch(), node.list_delivered()), (1, vec![(4, 1)]));
+}
+
 #[test]
 fn m9_seal_waits_until_each_voter_knows_of_every_lost_disk() {
     let (mut node, fixture, ..) = stop_at_seal();

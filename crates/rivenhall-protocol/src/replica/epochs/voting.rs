@@ -181,7 +181,8 @@ fn is_within_seal(
 }
 
 /// M9: whether an approved seal keeps this node from delivering the next batch of `chain`. If `f+1` voters
-/// have delivered that, one of them is honest and present, and no node accepts the seal.
+/// have delivered that, one of them is honest and present, and no node accepts the seal. A node that has not
+/// entered the seal's epoch has promised nothing, and may need that batch to enter (M6).
 pub(in crate::replica) fn is_stopped_by_seal(
     chain: NodeId,
     tally: &Tally,
@@ -191,6 +192,7 @@ pub(in crate::replica) fn is_stopped_by_seal(
         let (committee, height) = (state.committee(), state.get_chain(chain).delivered_height());
         let acks = committee.voter_ids().filter_map(|voter| find_intact_ack(voter, tally, state));
         seal.chain == chain
+            && !state.has_epoch_ended()
             && height >= seal.end.height
             && acks.filter(|ack| ack.progress.delivered[chain] > seal.end.height).count()
                 <= committee.max_faulty()
