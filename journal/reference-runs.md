@@ -132,6 +132,13 @@ after every message had completed, but before its final records (*).
 
 All three runs drained. The one with liars took 61 s for 40 s of load, and 5fc7d67 was not run beside it.
 
+## Set 6: the sender's window, and sending before the sync
+
+1. With the larger window, B12 and the cheaper backlog, is the last subscriber better than at 5fc7d67 on the same machines?
+2. Does `poll_idle_cores` lower the steal of the most starved machines? No other machine has such a hypervisor.
+3. Do the burst and the 21 liars now stay within the window?
+4. How long does a change of the committee pause the publishers?
+
 ## What stands in the way
 
 1. **The cost per message on a starved machine.** It needs about a third less, and the node costs what it did at 5fc7d67 ([node-cost](node-cost.md)).
