@@ -68,3 +68,17 @@ fsync, TLS and CPython 3.11. Payloads are random, every receipt is awaited, and 
 | 2 KiB | asyncio | 74,000 to 86,000 | 223,000 to 249,000 | 52,000 to 60,000 |
 | 1 MiB | blocking | 249 to 381 | 907 to 1,148 | 368 to 470 |
 | 1 MiB | asyncio | 253 to 342 | 851 to 1,082 | 278 to 389 |
+
+## Calls that need not wait
+
+A blocking `publish` built a restartable operation, with two copies of the publication, three boxes and a waker, even if the window had space. `malloc` and `free`
+were a sixth of the profile. A call without options now tries the Rust client directly, and `wait` returns an outcome that `is_done` has seen.
+
+The blocking publisher of `throughput.py` at 100 B, in three alternating runs without LTO, on 4 cores with the nodes at a load average of 74:
+
+| | Messages/s | CPU per message, µs |
+|---|---|---|
+| Before | 60,300, 62,400, 61,600 | 10.4, 12.6, 11.9 |
+| Now | 84,400, 88,600, 75,500 | 8.5, 8.2, 9.4 |
+
+The asyncio interface is unchanged, because its operations also yield to other tasks. mimalloc was not tried, because the module has to survive a fork.

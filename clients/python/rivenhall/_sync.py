@@ -30,7 +30,8 @@ class PendingReceipt(_base.BasePendingReceipt):
 
         After `TimeoutError` the message is still in flight, and `wait` can be called again.
         """
-        return self._native.get_receipt().wait(timeout)
+        receipt = self._native.peek_receipt() if timeout is None else None
+        return receipt or self._native.get_receipt().wait(timeout)
 
 
 class Producer(_base.BaseProducer):
@@ -55,6 +56,9 @@ class Producer(_base.BaseProducer):
         With `readers`, only those firms and this one can read the payload.
         After an exception from a signal handler, `publish_count` tells whether it is queued.
         """
+        is_plain = requires == () and after == () and readers is None and headers is None
+        if is_plain and (pending := self._native.try_publish(subject, payload)):
+            return PendingReceipt(pending)
         operation = self._native.publish(subject, payload, requires, after, readers, headers)
         return PendingReceipt(operation.wait())
 

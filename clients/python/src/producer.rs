@@ -92,11 +92,21 @@ impl Producer {
             let publication = publication.clone();
             async move {
                 let outcome = producer.publish(publication).await;
-                publish_count.fetch_add(1, Ordering::Relaxed);
-                let producer_sequence = outcome.producer_sequence();
-                Ok(PendingReceipt { producer_sequence, outcome: outcome.shared(), runtime })
+                Ok(PendingReceipt::new(outcome, &publish_count, runtime))
             }
         }))
+    }
+
+    /// Like `publish` without its options, unless that would wait. It spares the operation's allocations.
+    fn try_publish(
+        &self,
+        subject: String,
+        payload: PyBackedBytes,
+    ) -> PyResult<Option<PendingReceipt>> {
+        let _guard = self.runtime.enter()?;
+        let publication = Publication::new(subject, Bytes::copy_from_slice(&payload));
+        let outcome = self.inner.publish(publication).now_or_never();
+        Ok(outcome.map(|it| PendingReceipt::new(it, &self.publish_count, self.runtime)))
     }
 
     fn flush(&self) -> Operation {
@@ -151,17 +161,30 @@ pub(crate) struct PendingReceipt {
     runtime: Runtime,
 }
 
+impl PendingReceipt {
+    fn new(outcome: PendingOutcome, publish_count: &AtomicU64, runtime: Runtime) -> Self {
+        publish_count.fetch_add(1, Ordering::Relaxed);
+        Self { producer_sequence: outcome.producer_sequence(), outcome: outcome.shared(), runtime }
+    }
+}
+
+fn convert_outcome(outcome: Outcome) -> PyResult<Receipt> {
+    match outcome {
+        Outcome::Certified(certified) => Ok(Receipt(certified)),
+        Outcome::Refused(failure) => Err(RefusedError::new_err(describe_failure(&failure))),
+        Outcome::Unknown(failure) => Err(UnknownOutcomeError::new_err(describe_failure(&failure))),
+    }
+}
+
 #[pymethods]
 impl PendingReceipt {
     fn get_receipt(&self) -> Operation {
-        let receipt = self.outcome.clone().map(|outcome| match outcome {
-            Outcome::Certified(certified) => Ok(Receipt(certified)),
-            Outcome::Refused(failure) => Err(RefusedError::new_err(describe_failure(&failure))),
-            Outcome::Unknown(failure) => {
-                Err(UnknownOutcomeError::new_err(describe_failure(&failure)))
-            }
-        });
-        Operation::new(self.runtime, receipt)
+        Operation::new(self.runtime, self.outcome.clone().map(convert_outcome))
+    }
+
+    /// The result of `get_receipt`, if `is_done` or a wait has already seen it.
+    fn peek_receipt(&self) -> PyResult<Option<Receipt>> {
+        self.outcome.peek().cloned().map(convert_outcome).transpose()
     }
 
     #[getter]
