@@ -71,6 +71,12 @@ endorsements; none failed. The simulator forges nothing with old keys.
 - A liar with a removed key can block each attempt, by giving one voter a statement just before the approval. The firms must remove that liar.
 - A retired range needs `f+1` holders to endorse it, and only `k` to rebuild it.
 
+## The archive of a replaced node
+
+Its objects are under its ID, and have MACs from its signing key. So a firm with one node lost access to its history with each new key. Giving the successor the old key
+fails for a lost key, and trusts a leaked one. `archive.predecessor` instead treats those indexes like the ones of 7fc9b6a, which have no MAC: an adoption accepts them, subscriptions
+verify their certificates, and they get new MACs in the background. Those certificates need no endorsements, because the voters may have deleted the batches; the adoption is the operator's word.
+
 ## A seal raced with the closing batch
 
 A script that proposed the seal right after the removal once waited forever. A sibling closes a removed chain about 500 ms later, and a seal below that batch stays undecided; that

@@ -42,6 +42,15 @@ impl Identity {
             return Err(InvalidInput::new("node_id", node, Phase::Removed.to_string()).into());
         }
 
+        if let Some(predecessor) = config.archive.as_ref().and_then(|archive| archive.predecessor)
+            && !(committee.is_removed(predecessor)
+                && committee.get_firm_of(node).contains(&predecessor))
+        {
+            let rule = "expected a node of this firm that the committee file has removed; after its \
+                        removal, update that file with `rivenhall committee fetch`";
+            return Err(InvalidInput::new("archive.predecessor", predecessor, rule).into());
+        }
+
         let signing_key = load_signing_key(&config.signing_key)?;
         let (actual, expected) = (signing_key.public_key(), committee.public_key(node));
         if actual != expected {

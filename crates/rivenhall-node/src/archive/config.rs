@@ -11,7 +11,7 @@ use object_store::gcp::GoogleCloudStorageBuilder;
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreScheme, RetryConfig};
-use rivenhall_protocol::InvalidInput;
+use rivenhall_protocol::{InvalidInput, NodeId};
 use rivenhall_storage::ArchiveOptions;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,8 @@ pub struct ArchiveConfig {
     /// The longest time for which a delivered batch waits to be uploaded.
     #[serde(default, with = "crate::config::duration_text")]
     pub flush_interval: Option<Duration>,
+    /// A removed node of this firm, whose objects this node continues.
+    pub predecessor: Option<NodeId>,
     /// Configuration keys of `object_store`. They override its environment variables.
     #[serde(default)]
     pub options: BTreeMap<String, String>,
@@ -126,7 +128,7 @@ mod tests {
             [("endpoint", &*endpoint), ("account_name", "test"), ("ACCESS_KEY", "dGVzdA==")];
         let find_error = |url: &str, options: &[(&str, &str)]| {
             let options = options.iter().map(|&(key, value)| (key.into(), value.into())).collect();
-            let config = ArchiveConfig { url: url.into(), options, flush_interval: None };
+            let config = ArchiveConfig { url: url.into(), options, ..ArchiveConfig::default() };
             config.build_store().err().map(|error| error.parameter)
         };
         assert_eq!(find_error("gs://history/firm-0", &google), None);

@@ -41,7 +41,10 @@ pub(crate) fn start_archiver(
         supervisor.stop_token().clone(),
     );
     let context = ArchiveContext {
-        url: config.url.clone(),
+        // The data directory must see another node's objects as another archive.
+        url: config.url.clone()
+            + &config.predecessor.map_or(String::new(), |it| format!("#node-{it}")),
+        predecessor: config.predecessor,
         is_adopting: node_config.storage.is_adopting_archive,
         ..ArchiveContext::new(state, signing_key, committee_file.into())
     };

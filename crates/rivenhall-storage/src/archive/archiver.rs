@@ -326,7 +326,8 @@ impl Archiver {
         let committee_key = objects.get_shared_key("committee.toml");
         objects.write_objects(&[(committee_key, self.context.committee_file.clone())])?;
         // G3: only the first node that reaches an archive may rely on it instead of its shards.
-        let claim = encode_body(&self.reader.store.identity.node());
+        let claim =
+            encode_body(&self.archive.predecessor.unwrap_or(self.reader.store.identity.node()));
         let (key, content) = seal_body(objects.get_shared_key("owner"), &claim);
         let owner = decode_body(&key, &objects.create_object(&key, content)?)?;
         archive.status.lock().is_owner = Some(owner.is_some_and(|owner| owner == claim));

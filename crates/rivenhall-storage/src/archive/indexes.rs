@@ -2,7 +2,7 @@
 //!
 //! An index has a MAC under a secret of the node, and lists the hashes of its parts. So the MAC
 //! covers a chunk's contents, their order and the links between copies. A *legacy* index is from a
-//! release without MACs, and gets one in the background.
+//! release without MACs or from a predecessor, and gets one in the background.
 
 use std::sync::Arc;
 
@@ -82,6 +82,7 @@ impl Archive {
             Some((mac, identity, content)) if self.compute_mac(&identity, content) == mac.0 => {
                 (Some(identity), content)
             }
+            Some((_, _, content)) if self.predecessor.is_some() => (None, content),
             Some(_) => return Ok(None),
             None => (None, &body[..]),
         };
@@ -93,7 +94,9 @@ impl Archive {
             }
             // M1: the MAC proves that this node knew the chain before it lost its disk. If the index
             // counted as lost, an adoption would drop its chunk, and a repair would replace it.
-            None if identity.is_some() && ChunkHeader::has_unknown_chain(content, committee) => {
+            None if (identity.is_some() || self.predecessor.is_some())
+                && ChunkHeader::has_unknown_chain(content, committee) =>
+            {
                 let (key, epoch) = (key.to_owned(), committee.epoch());
                 Err(StorageError::ArchiveOfLaterEpoch { key, epoch })
             }

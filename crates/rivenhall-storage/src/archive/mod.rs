@@ -31,8 +31,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rivenhall_protocol::{
-    ArchiveStatus, BatchId, Certificate, Cursor, Digest, DurableState, Encoded, LogIndex, Patch,
-    Position, Refetched, SharedCommittee, SigningKey,
+    ArchiveStatus, BatchId, Certificate, Cursor, Digest, DurableState, Encoded, LogIndex, NodeId,
+    Patch, Position, Refetched, SharedCommittee, SigningKey,
 };
 
 pub use self::archiver::Archiver;
@@ -89,6 +89,9 @@ pub struct ArchiveContext {
     pub url: String,
     /// `--adopt-archive`: accept the archive even if it lacks what the node has archived.
     pub is_adopting: bool,
+    /// A removed node whose objects this one continues. Its indexes count as having no MAC, because its key
+    /// may be lost or leaked.
+    pub predecessor: Option<NodeId>,
     /// The key of the indexes' MACs.
     pub secret: Digest,
     /// What the log says is archived. Empty if the node had no archive.
@@ -116,6 +119,7 @@ pub(crate) struct Archive {
     objects: Objects,
     committee: SharedCommittee,
     secret: Digest,
+    predecessor: Option<NodeId>,
     /// The ID that the archive gets if it has none.
     new_id: Digest,
     expectation: Expectation,
@@ -161,9 +165,14 @@ impl Archive {
         let origin = encode_body(&("archive", &context.url, last_index));
         let expectation = Expectation::new(store, context, saved);
         Self {
-            objects: Objects::new(backend, &store.committee, store.identity.node()),
+            objects: Objects::new(
+                backend,
+                &store.committee,
+                context.predecessor.unwrap_or(store.identity.node()),
+            ),
             committee: store.committee.clone(),
             secret: context.secret,
+            predecessor: context.predecessor,
             new_id: Digest(blake3::keyed_hash(&store.identity.salt, &origin).into()),
             legacy_limit: opening::compute_legacy_limit(&expectation, context, saved),
             expectation,

@@ -36,7 +36,7 @@ async fn line_that_cannot_be_synced_to_the_output_file_is_not_committed() {
 fn upload_to_an_archive_directory_fails_if_its_sync_does() {
     let directory = tempfile::tempdir().unwrap();
     let url = format!("file://{}", directory.path().display());
-    let config = ArchiveConfig { url, flush_interval: None, options: Default::default() };
+    let config = ArchiveConfig { url, ..ArchiveConfig::default() };
     let store = config.build_store().unwrap();
     // Outside a runtime, `object_store` writes on the calling thread.
     let upload_object = || futures::executor::block_on(store.put(&"key".into(), "content".into()));
