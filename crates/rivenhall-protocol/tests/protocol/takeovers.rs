@@ -166,6 +166,33 @@ fn o4_announcement_of_a_sibling_ends_the_votes_for_that_chain_only() {
 }
 
 #[test]
+fn r3_missing_announcement_is_requested_from_a_few_peers_in_turn_until_it_arrives() {
+    let fixture = Fixture::with_firms(130, 2);
+    let announcement = fixture.announce_writer(0, 1, 1);
+    let create_ack = |signer| {
+        let mut peer = Node::new(&fixture, signer);
+        peer.receive_frame(1, &announcement);
+        peer.run_for(STEP);
+        (signer, (*peer.list_sent_acks().last().unwrap()).clone())
+    };
+    let (mut node, acks) = (Node::new(&fixture, 2), Vec::from_iter((3..43).map(create_ack)));
+    let mut list_requested_peers = |has_announcement: bool| {
+        node.sent.clear();
+        acks.iter().for_each(|(signer, ack)| node.receive_frame(*signer, ack));
+        if has_announcement {
+            node.receive_frame(1, &announcement);
+        }
+        node.run_for(SECOND);
+        let is_request =
+            |it: &PeerMessage| matches!(it, PeerMessage::Recovery(RecoveryMessage::Request { .. }));
+        Vec::from_iter(node.sent.iter().filter(|it| is_request(&it.1)).map(|it| it.0.unwrap().0))
+    };
+    assert_eq!(list_requested_peers(false), Vec::from_iter(3..31));
+    assert_eq!(list_requested_peers(false), Vec::from_iter((31..43).chain(3..19)));
+    assert_eq!(list_requested_peers(true), [0; 0]);
+}
+
+#[test]
 fn o4_only_the_named_node_of_the_firm_can_write_a_chain() {
     let fixture = Fixture::with_firms(4, 2);
     let first = fixture.create_chain(0, 1, "a").remove(0);

@@ -409,10 +409,11 @@ impl Disseminator {
     fn send_own_message(&mut self, message: OwnMessage, view: View, outbox: &mut Outbox) {
         let item = match &message {
             OwnMessage::Batch(batch, index) => {
-                let (min_durable_index, outgoing) = match outbox.may_send_unsynced() {
-                    true => (LogIndex(0), Outgoing::Message(PeerMessage::Batch(batch.clone()))),
-                    false => (*index, Outgoing::Batch(*index)),
-                };
+                let (min_durable_index, outgoing) =
+                    match outbox.may_send_unsynced() && !batch.header().is_opening() {
+                        true => (LogIndex(0), Outgoing::Message(PeerMessage::Batch(batch.clone()))),
+                        false => (*index, Outgoing::Batch(*index)),
+                    };
                 if self.overlay.topology.has_relays() {
                     self.responder.cache_batch(batch, min_durable_index);
                 }

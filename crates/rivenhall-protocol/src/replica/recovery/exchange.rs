@@ -22,6 +22,12 @@ use crate::wire::recovery_message::{RecoveryMessage, Statements};
 /// What an ack refers to is normally in transit, and arrives within the longest one-way delay.
 /// This also limits what a false claim costs (R3).
 const REQUEST_DELAY: Duration = Duration::from_millis(250);
+/// In a committee of up to 64 nodes. All peers name the same missing proofs, and a response grows with
+/// the square of the committee's size, so this falls accordingly: to 4 from 512 nodes on.
+const MAX_CLAIM_REQUEST_COUNT: u32 = 256;
+const MIN_CLAIM_REQUEST_COUNT: u32 = 4;
+/// A response ends with the opening that passes this: the 120th at 64 nodes, and the sixth at 1,000.
+const MAX_OPENING_BYTES: usize = 2 << 20;
 /// S3: each announcement costs every node a record and an ack.
 const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
 /// A repetition comes after that limit.
@@ -31,6 +37,12 @@ pub(crate) const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(600);
 pub(super) struct Exchange {
     scheduled_peers: BTreeSet<NodeId>,
     request_at: Option<Duration>,
+    /// The signers of acks with an unproven claim, who are asked in turn.
+    claimants: BTreeSet<NodeId>,
+    claim_request_at: Option<Duration>,
+    last_claimant: NodeId,
+    /// The next response starts after the openings of this chain.
+    last_opened_chain: NodeId,
     /// By peer, node and whether it is a writer's, the last accepted announcement.
     /// With one limit for all peers, a
     /// liar could use it up and keep out the proofs that make honest acks count (B8).
@@ -46,11 +58,64 @@ struct AnnouncementLimit {
 
 impl Exchange {
     pub(super) fn get_timeout(&self) -> Option<Duration> {
-        self.request_at
+        self.request_at.into_iter().chain(self.claim_request_at).min()
     }
 
     pub(super) fn schedule_request(&mut self, peer: NodeId) {
         self.scheduled_peers.insert(peer);
+    }
+
+    pub(super) fn handle_ack(&mut self, ack: &Ack, state: &DurableState) {
+        if !self.claimants.contains(&ack.signer()) && has_unproven_claim(ack, state) {
+            self.claimants.insert(ack.signer());
+        }
+    }
+
+    /// Asks some of the peers whose newest ack still lacks its proof. The next ack of another repeats
+    /// its claim.
+    pub(super) fn send_claim_requests(
+        &mut self,
+        now: Duration,
+        nonce: u128,
+        tally: &Tally,
+        state: &DurableState,
+        outbox: &mut Outbox,
+    ) {
+        let period_factor = state.committee().period_factor();
+        if self.claim_request_at.take_if(|time| *time <= now).is_some() {
+            let mut claimants = Vec::from_iter(std::mem::take(&mut self.claimants));
+            let asked_count = claimants.partition_point(|&peer| peer <= self.last_claimant);
+            claimants.rotate_left(asked_count);
+            let is_unproven = |peer: &NodeId| {
+                tally.get_newest_ack(*peer).is_some_and(|ack| has_unproven_claim(ack, state))
+            };
+            let count = MIN_CLAIM_REQUEST_COUNT.max(MAX_CLAIM_REQUEST_COUNT / period_factor.pow(2));
+            for peer in claimants.into_iter().filter(is_unproven).take(count as usize) {
+                send_message(peer, RecoveryMessage::Request { nonce }, outbox);
+                self.last_claimant = peer;
+            }
+        } else if !self.claimants.is_empty() {
+            self.claim_request_at.get_or_insert(now + REQUEST_DELAY * period_factor);
+        }
+    }
+
+    /// A peer that stores a superseded branch does not know at which height to fetch these.
+    pub(super) fn send_openings(
+        &mut self,
+        peer: NodeId,
+        state: &DurableState,
+        outbox: &mut Outbox,
+    ) {
+        let (earlier, later) = state.chains().split_at(self.last_opened_chain.index() + 1);
+        let mut size_bytes = 0;
+        for batch in later.iter().chain(earlier).flat_map(Chain::pending_openings) {
+            if size_bytes > MAX_OPENING_BYTES && batch.header.sender != self.last_opened_chain {
+                break;
+            }
+            size_bytes += batch.header.body_bytes as usize;
+            self.last_opened_chain = batch.header.sender;
+            outbox.push_output(Output::Send(peer, Outgoing::Batch(batch.index)));
+        }
     }
 
     pub(super) fn send_requests(&mut self, now: Duration, nonce: u128, outbox: &mut Outbox) {
@@ -84,7 +149,7 @@ impl Exchange {
 }
 
 /// Whether `ack` refers to an announcement, evidence or an opening batch that this node lacks.
-pub(super) fn has_unproven_claim(ack: &Ack, state: &DurableState) -> bool {
+fn has_unproven_claim(ack: &Ack, state: &DurableState) -> bool {
     let lacks_opening = |chain: NodeId| {
         let stored = Tip::from_header(state.get_chain(chain).stored_header());
         ack.get_tip(chain).incarnation > stored.incarnation
@@ -125,10 +190,6 @@ pub(super) fn send_response(
         outbox.push_output(Output::Send(peer, Outgoing::Message(PeerMessage::Ack(ack.clone()))));
     }
     send_message(peer, RecoveryMessage::Response { nonce, statements }, outbox);
-    // A peer that stores a superseded branch does not know at which height to fetch these.
-    for batch in state.chains().iter().flat_map(Chain::pending_openings) {
-        outbox.push_output(Output::Send(peer, Outgoing::Batch(batch.index)));
-    }
 }
 
 /// Sends `announcement` to each peer that passes `is_recipient`.

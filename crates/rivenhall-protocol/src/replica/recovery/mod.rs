@@ -258,6 +258,7 @@ impl Recovery {
             }
             RecoveryMessage::Request { nonce } => {
                 exchange::send_response(peer, nonce, tally, state, outbox);
+                self.exchange.send_openings(peer, state, outbox);
             }
             RecoveryMessage::Response { nonce, statements } => {
                 self.handle_statements(now, peer, &statements, state, outbox);
@@ -348,9 +349,7 @@ impl Recovery {
     }
 
     pub(super) fn handle_peer_ack(&mut self, ack: &Ack, state: &DurableState) {
-        if exchange::has_unproven_claim(ack, state) {
-            self.exchange.schedule_request(ack.signer());
-        }
+        self.exchange.handle_ack(ack, state);
     }
 
     /// G1: a peer whose intact disk has returned acks again below a round that this node has never
@@ -441,6 +440,7 @@ impl Recovery {
             settlement.advance(now, tally, state, outbox);
         }
         exchange.send_requests(now, *nonce, outbox);
+        exchange.send_claim_requests(now, *nonce, tally, state, outbox);
         // M11: a learner opens its chain after its promotion (O6).
         announcement.filter(|_| state.is_voter())
     }

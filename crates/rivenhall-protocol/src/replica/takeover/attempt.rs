@@ -11,7 +11,7 @@ use super::branch_change::StallTimer;
 use crate::crypto::SigningKey;
 use crate::replica::broadcast::intake::{self, Intake};
 use crate::replica::broadcast::tally::Tally;
-use crate::replica::outbox::Outbox;
+use crate::replica::outbox::{Outbox, OwnMessage};
 use crate::replica::recovery::{ANNOUNCEMENT_INTERVAL, send_announcement};
 use crate::state::record::Record;
 use crate::state::{DurableState, RecoveryRecord};
@@ -27,7 +27,7 @@ use crate::types::output::{Outgoing, Output};
 #[derive(Clone, Debug)]
 pub(super) struct Attempt {
     announcement: SignedAnnouncement,
-    announce_at: Duration,
+    announced_at: Duration,
     /// Each node's first covered report. A liar can keep the newest one unprovable (B8).
     reports: BTreeMap<NodeId, Arc<VerifiedAck>>,
     stall_timer: StallTimer,
@@ -39,7 +39,7 @@ impl Attempt {
     pub(super) fn new(now: Duration, announcement: SignedAnnouncement) -> Self {
         Self {
             announcement,
-            announce_at: now + ANNOUNCEMENT_INTERVAL,
+            announced_at: now,
             reports: BTreeMap::new(),
             stall_timer: StallTimer::new(now),
             is_opened: false,
@@ -90,8 +90,8 @@ impl Attempt {
         outbox: &mut Outbox,
     ) {
         let Announcement { node: chain, incarnation, .. } = **self.announcement;
-        if now >= self.announce_at {
-            self.announce_at = now + ANNOUNCEMENT_INTERVAL;
+        if now >= self.announced_at + ANNOUNCEMENT_INTERVAL * state.committee().period_factor() {
+            self.announced_at = now;
             let is_unaware = |peer| {
                 let ack = tally.get_newest_ack(peer);
                 ack.is_none_or(|ack| ack.get_entry(chain).writer_incarnation() < incarnation)
@@ -133,8 +133,14 @@ impl Attempt {
         intake.reset_chain(chain);
         let batch = opening.sign(create_fields(chain, state), state.committee(), key);
         let batch = batch.verify_content(state.committee()).expect("covered acks form an opening");
-        let index = outbox.append_record(state, Record::Batch(Arc::new(batch)));
-        outbox.push_output(Output::Broadcast(Outgoing::Batch(index)));
+        let batch = Arc::new(batch);
+        let index = outbox.append_record(state, Record::Batch(Arc::clone(&batch)));
+        // A direct copy also reaches a peer that holds a superseded batch at this height, and so pulls
+        // none. But the copies grow with the square of the committee's size, to 360 MB at 1,000 nodes.
+        match state.committee().period_factor() {
+            1 => outbox.push_output(Output::Broadcast(Outgoing::Batch(index))),
+            _ => outbox.push_own_message(OwnMessage::Batch(batch, index)),
+        }
         (self.is_opened, self.reports) = (true, BTreeMap::new());
     }
 

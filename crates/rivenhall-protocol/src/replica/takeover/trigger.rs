@@ -111,7 +111,8 @@ impl Trigger {
                 _ => true,
             };
         let backoff_factor = if has_backoff { 1 << self.backoff_exponent } else { 1 };
-        let timeout = cause.get_timeout() * backoff_factor * state.committee().period_factor();
+        let timeout = cause.get_timeout() * backoff_factor * state.committee().period_factor()
+            + compute_stagger_delay(chain, demand, state);
         // What ends the wait may be queued. A liar can feign that, so it must not prevent a takeover.
         let input_delay = demand.peers.input_delay() * u32::from(chain != state.node());
         let transfer_timeout =
@@ -128,6 +129,17 @@ impl Trigger {
         }
         is_due
     }
+}
+
+/// Every node receives and checks every opening, which has `q` proofs. So the chains of nodes that fail
+/// together are opened in turn: 100 ms apart at 1,000 nodes, 6 ms at 256, and at once below 100.
+fn compute_stagger_delay(chain: NodeId, demand: &Demand, state: &DurableState) -> Duration {
+    const OPENINGS_PER_SCAN: u64 = 20;
+    let spacing_ms = state.committee().scan_interval().as_millis() as u64 / OPENINGS_PER_SCAN;
+    let is_absent =
+        |&node: &NodeId| demand.peers[node].is_voter && !demand.peers[node].is_connected;
+    let earlier_count = (0..chain.0).map(NodeId).filter(is_absent).count() as u64;
+    Duration::from_millis(spacing_ms * earlier_count * u64::from(chain != state.node()))
 }
 
 /// Whether this node would have seen what ends a wait for `chain`, and could finish an attempt.
