@@ -140,7 +140,7 @@ impl Replica {
         assert_eq!(key.public_key(), committee.public_key(state.node()), "wrong signing key");
         let (consumers, has_archive) = (settings.consumers.clone(), settings.has_archive);
         let topology = Topology::new(state.node(), committee, &settings.regions);
-        let pacer = Pacer::new(settings.clone(), committee.size());
+        let pacer = Pacer::new(settings.clone(), committee.size()).with_phase_of(state.node());
         let mut replica = Self {
             key,
             sends_before_sync: settings.sends_before_sync,

@@ -9,6 +9,8 @@ use crate::membership::committee::Committee;
 pub(super) const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// Above the jitter of a WAN path and of a sync.
 pub(super) const MAX_JITTER: Duration = Duration::from_millis(40);
+/// A long interval is for machines without CPU to spare, and a tick's writes cost them about 4 ms.
+pub(super) const MAX_TICKS_PER_INTERVAL: u32 = 25;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct TimingConfig {
@@ -33,14 +35,16 @@ pub(crate) struct TimingConfig {
 impl TimingConfig {
     pub(super) fn new(ack_interval: Duration, committee: &Committee) -> Self {
         // Each tick costs a write per neighbor, and a large region has several hops.
-        let tick = (ack_interval / 6).min(MAX_JITTER / 2);
+        let tick =
+            (ack_interval / 6).min(MAX_JITTER / 2).max(ack_interval / MAX_TICKS_PER_INTERVAL);
         let round = ack_interval.max(MAX_JITTER / 4);
         Self {
             tick,
             round,
             scan_interval: round.max(committee.scan_interval()),
             repair_delay: MAX_JITTER + ack_interval,
-            response_timeout: MAX_JITTER + 2 * tick,
+            // A node that keeps up has queues of one interval, which count as no input delay.
+            response_timeout: MAX_JITTER.max(ack_interval) + 2 * tick,
             stall_timeout: MAX_JITTER + 3 * ack_interval,
             max_live_lag: 50 * ack_interval.max(Duration::from_millis(30)),
             lagging_ack_interval: 8 * ack_interval.max(Duration::from_millis(30)),

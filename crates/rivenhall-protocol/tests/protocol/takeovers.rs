@@ -176,6 +176,7 @@ fn r3_missing_announcement_is_requested_from_a_few_peers_in_turn_until_it_arrive
         (signer, (*peer.list_sent_acks().last().unwrap()).clone())
     };
     let (mut node, acks) = (Node::new(&fixture, 2), Vec::from_iter((3..43).map(create_ack)));
+    node.run_for(SECOND);
     let mut list_requested_peers = |has_announcement: bool| {
         node.sent.clear();
         acks.iter().for_each(|(signer, ack)| node.receive_frame(*signer, ack));

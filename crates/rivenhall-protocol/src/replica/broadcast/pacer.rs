@@ -11,6 +11,8 @@ use std::time::Duration;
 use super::throttle::Throttle;
 use crate::membership::committee::Committee;
 use crate::replica::Settings;
+use crate::replica::timing::MAX_TICKS_PER_INTERVAL;
+use crate::types::ids::NodeId;
 
 /// At any committee size, a node has at most 6,700 acks a second to verify.
 const MIN_INTERVAL_PER_NODE: Duration = Duration::from_micros(150);
@@ -26,9 +28,12 @@ const MAX_SUSTAINED_INTERVAL: Duration = Duration::from_millis(30);
 const MIN_SUSTAINED_RATIO: f64 = 1.5;
 /// The size of the token bucket. An ack takes a token, and two sustained intervals return it.
 const BURST_ACK_COUNT: f64 = 4.0;
+/// The nodes begin to ack when the first batch reaches them, so their phases differ by about this.
+const NATURAL_PHASE_SPREAD: Duration = Duration::from_millis(150);
 /// Under sustained load, a delivery waits up to this fraction of an interval for its commit.
 const COMMITS_PER_INTERVAL: u32 = 2;
-/// Under sustained load, inputs are read this often, and at least every [`MAX_INPUT_POLL_INTERVAL`].
+/// Under sustained load, inputs are read this often, and at least every [`MAX_INPUT_POLL_INTERVAL`]
+/// or twice per tick of a long interval.
 const INPUT_POLLS_PER_INTERVAL: u32 = 5;
 const MAX_INPUT_POLL_INTERVAL: Duration = Duration::from_millis(8);
 /// Consumers commit their cursors this often, so a longer wait would save no sync.
@@ -59,6 +64,8 @@ pub(crate) struct Pacer {
     settings: Settings,
     min_interval: Duration,
     sustained_interval: Duration,
+    /// Extends each ack interval of a burst.
+    phase_step: Duration,
     /// A remote node sends two batches per ack.
     is_remote: bool,
     /// The tokens that the bucket lacked after the last ack, and the time of that ack.
@@ -84,6 +91,7 @@ impl Pacer {
             min_ack_interval: Duration::ZERO,
             settings,
             min_interval,
+            phase_step: Duration::ZERO,
             is_remote: false,
             sustained_interval: sustained_interval
                 .min(MAX_SUSTAINED_INTERVAL)
@@ -97,6 +105,15 @@ impl Pacer {
             measured_at: Duration::ZERO,
             peer_interval: None,
         }
+    }
+
+    /// Spreads the nodes' phases over a long interval. Otherwise all acks would arrive in one burst, and
+    /// votes and reports would each take a whole interval instead of two thirds and one third.
+    pub(crate) fn with_phase_of(mut self, node: NodeId) -> Self {
+        let fraction = (f64::from(node.0) * std::f64::consts::GOLDEN_RATIO).fract();
+        let spread = self.sustained_interval().saturating_sub(NATURAL_PHASE_SPREAD);
+        self.phase_step = spread.mul_f64(fraction / BURST_ACK_COUNT);
+        self
     }
 
     /// The intervals stay those for the size at the start.
@@ -120,7 +137,8 @@ impl Pacer {
 
     /// A quorum takes the earliest acks of its last region, so no node gains from acking more often.
     pub(crate) fn ack_interval(&self) -> Duration {
-        self.settings.ack_interval.unwrap_or(self.compute_interval()).max(self.min_ack_interval)
+        let interval = self.settings.ack_interval.unwrap_or(self.compute_interval());
+        interval.max(self.min_ack_interval) + self.phase_step * u32::from(!self.is_load_sustained)
     }
 
     /// The ack interval under sustained load, without the stretch. A starved node must not also repair
@@ -137,8 +155,10 @@ impl Pacer {
 
     /// `None` if this node has no time to spare, or too little input to gain from waiting.
     pub(crate) fn input_poll_interval(&self) -> Option<Duration> {
+        let max_interval =
+            MAX_INPUT_POLL_INTERVAL.max(self.sustained_interval() / MAX_TICKS_PER_INTERVAL / 2);
         (self.is_load_sustained && !self.is_remote)
-            .then(|| MAX_INPUT_POLL_INTERVAL.min(self.ack_interval() / INPUT_POLLS_PER_INTERVAL))
+            .then(|| max_interval.min(self.ack_interval() / INPUT_POLLS_PER_INTERVAL))
     }
 
     /// `excess_ms` is this node's round trip to a quorum, less the median node's.
@@ -280,6 +300,23 @@ mod tests {
         }
         assert!(pacer.peer_interval >= Some(Duration::from_millis(490)));
         assert!(pacer.ack_interval() > Duration::from_millis(600));
+    }
+
+    #[test]
+    fn first_acks_spread_the_phases_of_a_long_interval_and_of_no_short_one() {
+        let list_phases_ms = |node_count| {
+            let compute_phase_ms = |node| {
+                let mut pacer =
+                    Pacer::new(Settings::default(), node_count).with_phase_of(NodeId(node));
+                let sign_ack = |now, _| {
+                    pacer.handle_own_ack(now);
+                    now + pacer.ack_interval()
+                };
+                (0..20).fold(Duration::ZERO, sign_ack).as_millis() % 600
+            };
+            std::collections::BTreeSet::from_iter((0..64).map(|node| compute_phase_ms(node) / 100))
+        };
+        assert_eq!([256, 1000].map(|it| list_phases_ms(it).len()), [1, 6]);
     }
 
     #[test]

@@ -141,7 +141,9 @@ impl CertificateFetcher {
         let last = claims[peer.index()].min(state.get_max_pending_height(chain_id));
         let fetch = Fetch::new(FetchKind::Certificate, chain_id, height.next(), last);
         requests.push((peer, fetch, now));
-        let cost = INTERVAL_PER_PROOF * state.committee().quorum() as u32;
+        // Above 256 nodes the share falls, to an eighth at 1,000: no rate would certify all chains in time.
+        let size_factor = state.committee().period_factor().div_ceil(4);
+        let cost = INTERVAL_PER_PROOF * state.committee().quorum() as u32 * size_factor;
         (self.refilled_at, self.last_chain_index) =
             (self.refilled_at.max(now) + cost, chain_id.index());
         outbox.counters.increment(Counter::CertificateFetched);

@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use super::backlog::Backlog;
+use super::overlay::Overlay;
 use crate::replica::view::View;
 use crate::wire::link::NodeLoad;
 
 /// A node that is relieved of relaying is no longer congested, but would be again as a relay.
 const CONGESTION_HOLD_DURATION: Duration = Duration::from_secs(5);
+/// A congested node asks for at least a round, or this. At 1,000 nodes, rounds would add 7 s to a pull.
+const MAX_BASE_WRITE_INTERVAL: Duration = Duration::from_millis(60);
 const WRITE_INTERVAL_HALF_LIFE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, Default)]
@@ -25,15 +28,21 @@ impl LoadTracker {
         view.now + CONGESTION_HOLD_DURATION < self.congested_until + view.timing.max_live_lag
     }
 
-    pub(super) fn update_load(&mut self, backlog: &Backlog, View { now, peers, timing, .. }: View) {
+    pub(super) fn update_load(
+        &mut self,
+        backlog: &Backlog,
+        overlay: &Overlay,
+        View { now, peers, timing, .. }: View,
+    ) {
         if peers.is_congested() || backlog.is_behind {
             self.congested_until = now + CONGESTION_HOLD_DURATION;
         }
-        // A pull takes up to three intervals, so a larger part of the lag would add to itself.
+        // A pull takes up to three intervals per hop, so a larger part of the lag would add to itself.
         let (load, interval) = if backlog.is_behind {
             (NodeLoad::Behind, timing.lagging_ack_interval)
         } else if now < self.congested_until {
-            (NodeLoad::Congested, (peers.input_delay() / 3).max(backlog.lag / 8).max(timing.round))
+            let interval = (peers.input_delay() / 3).max(backlog.lag / 8) / overlay.hop_count;
+            (NodeLoad::Congested, interval.max(timing.round.min(MAX_BASE_WRITE_INTERVAL)))
         } else {
             (NodeLoad::Normal, Duration::ZERO)
         };

@@ -391,7 +391,7 @@ impl Disseminator {
         if view.peers.is_congested() || self.backlog.is_behind {
             self.subscriptions.cancel_all(&mut self.links, view);
         }
-        self.load_tracker.update_load(&self.backlog, view);
+        self.load_tracker.update_load(&self.backlog, &self.overlay, view);
         self.links.set_own_load(&self.load_tracker, view);
         self.links.send_writes(has_requests, view, outbox);
 

@@ -20,6 +20,8 @@ pub(super) struct Overlay {
     offsets: Vec<Vec<usize>>,
     pub(super) neighbors: Vec<NodeId>,
     pub(super) partners: Vec<NodeId>,
+    /// Between the most distant nodes of this region, and at least 1.
+    pub(super) hop_count: u32,
 }
 
 /// A circulant graph. Each next pair of offsets is the one that reaches most ranks in two hops.
@@ -41,6 +43,15 @@ fn compute_offsets(region_size: usize, has_relays: bool) -> Vec<usize> {
     offsets
 }
 
+fn count_hops(offsets: &[usize], region_size: usize) -> u32 {
+    let (mut reached, mut hop_count) = (BTreeSet::from_iter(offsets.iter().copied()), 1);
+    while reached.len() < region_size {
+        let sums = reached.iter().flat_map(|rank| offsets.iter().map(move |it| rank + it));
+        (reached, hop_count) = (sums.map(|it| it % region_size).collect(), hop_count + 1);
+    }
+    hop_count
+}
+
 impl Overlay {
     pub(super) fn new(topology: Topology) -> Self {
         let regions = topology.regions();
@@ -53,7 +64,8 @@ impl Overlay {
         let neighbors = neighbors.map(|&it| get_node(&regions[region_index], it)).collect();
         let remote_regions = regions.iter().filter(|region| !topology.is_local(region[0]));
         let partners = remote_regions.map(|region| get_node(region, 0)).collect();
-        Self { topology, offsets, neighbors, partners }
+        let hop_count = count_hops(&offsets[region_index], regions[region_index].len());
+        Self { topology, offsets, neighbors, partners, hop_count }
     }
 
     pub(super) fn list_links(&self) -> impl Iterator<Item = NodeId> {
@@ -137,12 +149,7 @@ mod tests {
             let offsets = compute_offsets(region_size, true);
             assert!(offsets.iter().all(|it| offsets.contains(&((region_size - it) % region_size))));
             assert_eq!(BTreeSet::from_iter(&offsets).len(), region_size.min(11));
-            let (mut reached, mut hop_count) = (BTreeSet::from([0]), 0);
-            while reached.len() < region_size {
-                let sums = reached.iter().flat_map(|rank| offsets.iter().map(move |it| rank + it));
-                (reached, hop_count) = (sums.map(|it| it % region_size).collect(), hop_count + 1);
-            }
-            assert_eq!(hop_count, expected_count, "{region_size} nodes");
+            assert_eq!(count_hops(&offsets, region_size), expected_count, "{region_size} nodes");
         }
     }
 }
