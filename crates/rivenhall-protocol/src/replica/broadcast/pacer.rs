@@ -316,7 +316,8 @@ mod tests {
             };
             std::collections::BTreeSet::from_iter((0..64).map(|node| compute_phase_ms(node) / 100))
         };
-        assert_eq!([256, 1000].map(|it| list_phases_ms(it).len()), [1, 6]);
+        // 450 ms of the 600; the network adds the rest.
+        assert_eq!([256, 1000].map(|it| list_phases_ms(it).len()), [1, 5]);
     }
 
     #[test]
