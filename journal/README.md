@@ -23,6 +23,7 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [membership](membership.md) | Epochs without an agreed cut; seals beside early showing, with [all searches](membership-searches.md) |
 | [retirement](retirement.md) | The firms retire old keys once every voter is ready; `f+1` endorsements then replace them |
 | [keys-and-versions](keys-and-versions.md) | Node keys replace a governance key; a token wraps a node's key; the protocol version rises with an epoch |
+| [private-messages](private-messages.md) | A recomputable session header in each envelope; keys beside the log, with a quorum read |
 | [pacing](pacing.md) | Intervals follow a token bucket and the lateness of timeouts |
 | [replica-cost](replica-cost.md) | A work list of chains, running counts of votes, and the cost of lagging |
 | [log-writes](log-writes.md) | Coalesced commits; buffered writes by default |

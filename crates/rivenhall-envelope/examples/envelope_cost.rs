@@ -55,10 +55,9 @@ fn main() {
     let envelope = Envelope::parse(&bytes).unwrap();
     let open_session = |reader| fixture.open_session(&envelope, CONTEXT.firm, reader).unwrap();
     println!(
-        "per session: sender {:.0} us, reader {:.0} us, other firm {:.0} us; per message: {} bytes",
+        "per session: sender {:.0} us, reader {:.0} us; per message: {} bytes",
         measure_calls(50, |_| create_session()),
         measure_calls(50, |_| open_session(1)),
-        measure_calls(50, |_| open_session(4)),
         session.get_overhead_bytes(),
     );
 }

@@ -19,7 +19,7 @@ use zeroize::Zeroizing;
 
 use crate::{EnvelopeError, Keyring, TRUNCATED, expand_key, hash_bytes, put_text, take_array};
 
-/// With the sender's own firm. A reader spends about 0.1 ms on each, once per session.
+/// With the sender's own firm. A reader spends about 0.2 ms on each, once per session.
 pub const MAX_READERS: usize = 64;
 
 const FORMAT_VERSION: u8 = 1;
@@ -133,6 +133,13 @@ impl<'a> SessionHeader<'a> {
         sender: &'a str,
         committee: &Committee,
     ) -> Result<VerifiedReaders<'a>, EnvelopeError> {
+        let keys = self.decode_readers(sender)?;
+        keys.iter().try_for_each(|key| key.verify(committee))?;
+        Ok(VerifiedReaders { header: self, sender, keys })
+    }
+
+    /// The readers that the firm `sender` has listed, without any public-key operation.
+    pub fn decode_readers(self, sender: &str) -> Result<Vec<EncryptionKey>, EnvelopeError> {
         let input = &mut &self.0[..];
         let &[_, reader_count] = take_array(input)?;
         let decode_reader = |_| {
@@ -146,17 +153,11 @@ impl<'a> SessionHeader<'a> {
         };
         let keys =
             (0..reader_count).map(decode_reader).collect::<Result<Vec<_>, EnvelopeError>>()?;
-        validate_readers(sender, &keys)?;
-        keys.iter().try_for_each(|key| key.verify(committee))?;
-        Ok(VerifiedReaders { header: self, sender, keys })
+        validate_readers(sender, &keys).map(|()| keys)
     }
 }
 
 impl VerifiedReaders<'_> {
-    pub fn find_key(&self, firm: &str) -> Option<&EncryptionKey> {
-        self.keys.iter().find(|key| key.firm == firm)
-    }
-
     /// Sorted.
     pub fn into_firms(self) -> Vec<String> {
         self.keys.into_iter().map(|key| key.firm).collect()

@@ -10,9 +10,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rivenhall_api::{FileError, read_text};
 use rivenhall_envelope::{
-    Context, Envelope, EnvelopeError, Keyring, MessageKey, Session, SessionHeader, VerifiedReaders,
+    Context, Envelope, EnvelopeError, Keyring, MessageKey, Session, SessionHeader,
 };
-use rivenhall_protocol::Committee;
+use rivenhall_protocol::{Committee, EncryptionKey};
 use tokio::time::{Instant, sleep};
 
 use crate::selector::compute_deadline;
@@ -108,7 +108,7 @@ struct CheckedSession {
     header: Box<[u8]>,
     sender: String,
     epoch: u64,
-    /// Empty unless each has signed its key.
+    /// As the sender has listed them. Empty if the list is malformed.
     readers: Arc<[String]>,
     session: Result<Session, Access>,
     /// When to try a missing key again.
@@ -159,10 +159,13 @@ impl Decryptor {
         sender: &str,
         committee: &Committee,
     ) -> Arc<CheckedSession> {
-        let (readers, session) = match header.verify_readers(sender, committee) {
-            Ok(readers) => {
-                let session = self.open_session(&readers);
-                (readers.into_firms().into(), session)
+        let (readers, session) = match header.decode_readers(sender) {
+            Ok(keys) => {
+                let own_key =
+                    keys.iter().find(|key| key.firm == self.firm).ok_or(Access::NotReader);
+                let session =
+                    own_key.and_then(|key| self.open_session(header, sender, key, committee));
+                (keys.into_iter().map(|key| key.firm).collect(), session)
             }
             Err(cause) => (Arc::default(), Err(Access::Rejected(cause))),
         };
@@ -185,11 +188,19 @@ impl Decryptor {
         checked
     }
 
-    fn open_session(&self, readers: &VerifiedReaders) -> Result<Session, Access> {
-        let public_key = &readers.find_key(&self.firm).ok_or(Access::NotReader)?.public_key;
+    /// Only a client that can decrypt spends a public-key operation, so a liar slows no other.
+    fn open_session(
+        &self,
+        header: SessionHeader,
+        sender: &str,
+        own_key: &EncryptionKey,
+        committee: &Committee,
+    ) -> Result<Session, Access> {
+        let path = self.keyring_path.as_ref().ok_or(Access::MissingKey)?;
+        let readers = header.verify_readers(sender, committee).map_err(Access::Rejected)?;
         let mut keyring = self.keyring.lock().clone();
         // The firm may have rotated its key since the file was read.
-        if let Some(path) = self.keyring_path.as_ref().filter(|_| !keyring.has_key(public_key)) {
+        if !keyring.has_key(&own_key.public_key) {
             match load_keyring(path) {
                 Ok(loaded) => {
                     keyring = loaded.into();
@@ -259,7 +270,7 @@ impl Client {
     /// E3: a node that has delivered a message has the epoch that it names. So no verdict depends on
     /// which epochs a reader happens to know.
     async fn resolve_epoch(&self, epoch: u64, timeout: Duration) -> Result<&Committee, String> {
-        // Checking a session takes up to 7 ms, and a response may start thousands.
+        // Checking a session takes up to 14 ms, and a response may start thousands.
         tokio::task::yield_now().await;
         let deadline = compute_deadline(Instant::now(), timeout);
         while self.committee().epoch() < epoch {

@@ -223,6 +223,9 @@ async fn lying_senders_messages_are_rejected_items_and_the_stream_continues() {
             assert_eq!(*message.access(), rejection.map_or(Access::Decrypted, Access::Rejected));
         }
     }
+    let messages = read_messages(&connect_to_node(&cluster, 3).await, 5).await;
+    let codes = Vec::from_iter(messages.iter().map(|message| message.access().code()));
+    assert_eq!(codes, ["not_reader", "not_reader", "rejected", "not_reader", "not_reader"]);
 }
 
 #[tokio::test]
