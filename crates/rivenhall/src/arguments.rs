@@ -35,7 +35,7 @@ pub(crate) struct CommitteeArguments {
     /// The committee file, from a source that you trust
     #[arg(long, value_name = "FILE")]
     committee: PathBuf,
-    /// The output of `rivenhall committee export`, from any source; needed once the committee has changed
+    /// The output of `rivenhall committee export`, for the changes after the committee file; confirm its last digest with the firms
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
 }

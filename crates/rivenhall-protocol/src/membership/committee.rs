@@ -193,11 +193,16 @@ impl Committee {
     }
 
     /// M14: the committee that `successions` lead to from epoch 0. Those that this committee already
-    /// includes are not read.
+    /// includes are only compared with it.
     pub fn verify_history(
         self: &Arc<Self>,
         successions: &[Succession],
     ) -> Result<Arc<Self>, GovernanceError> {
+        if let Some(index) =
+            self.list_changes().zip(successions).position(|(known, it)| *known != it.change)
+        {
+            return Err(GovernanceError::OtherHistory(index as u64));
+        }
         let mut known = self;
         while let Some(previous) =
             known.previous.as_ref().filter(|it| it.epoch >= successions.len() as u64)
@@ -207,6 +212,16 @@ impl Committee {
         successions.iter().skip(known.epoch as usize).try_fold(known.clone(), |committee, it| {
             it.verify(&committee).map(|()| committee.apply_succession(it))
         })
+    }
+
+    /// Like [`Self::verify_history`], but keeps this committee if it is later. Otherwise whoever supplies
+    /// `successions` could undo a seal or a retirement.
+    pub(super) fn extend_history(
+        self: &Arc<Self>,
+        successions: &[Succession],
+    ) -> Result<Arc<Self>, GovernanceError> {
+        self.verify_history(successions)
+            .map(|it| if it.epoch > self.epoch { it } else { self.clone() })
     }
 
     /// The committee of the next epoch. `succession` must be verified. The result shares the

@@ -22,6 +22,8 @@ pub enum GovernanceError {
         "the proposal is for attempt {actual}; expected attempt {expected}, so propose it again"
     )]
     Attempt { actual: u32, expected: u32 },
+    #[error("its history ends epoch {0} with another change than the committee file does")]
+    OtherHistory(u64),
     #[error("the proposal changes nothing")]
     EmptyChange,
     #[error(

@@ -106,7 +106,7 @@ impl ProposalFile {
     pub fn verify(&self, known: &Arc<Committee>) -> Result<Arc<Committee>, GovernanceError> {
         self.proposal.check_cluster(known)?;
         let proof: ProposalProof = codec::decode(&self.proof)?;
-        let committee = known.verify_history(&proof.successions)?;
+        let committee = known.extend_history(&proof.successions)?;
         Justification::verify_proposal(proof.justification.as_ref(), &self.proposal, &committee)?;
         Ok(committee)
     }
@@ -155,6 +155,6 @@ impl HistoryFile {
     pub fn verify(&self, known: &Arc<Committee>) -> Result<Arc<Committee>, GovernanceError> {
         let (actual, expected) = (self.genesis_digest, known.genesis_digest());
         ensure(actual == expected, GovernanceError::Cluster { actual, expected })?;
-        known.verify_history(&self.successions)
+        known.extend_history(&self.successions)
     }
 }

@@ -115,10 +115,12 @@ impl GovernanceState {
     }
 
     /// The part of `ballot` that this node lacks and keeps. Only firms that include an honest one can
-    /// open an attempt, so liars add one record each per attempt (R4).
+    /// open an attempt, so liars add one record each per attempt (R4). Anybody can invent a firm without
+    /// voters, so its approval starts a ballot only if it `is_from_operator`, and while there are few.
     pub(crate) fn select_new_approvals(
         &self,
         ballot: &Ballot,
+        is_from_operator: bool,
         committee: &Committee,
     ) -> Option<Ballot> {
         let Ballot { proposal, approvals } = ballot;
@@ -133,7 +135,8 @@ impl GovernanceState {
         let approvals = Vec::from_iter(approvals.iter().filter(is_new).cloned());
         let ballot = Ballot { proposal: proposal.clone(), approvals };
         let has_voter = !ballot.list_approving_voters(committee).is_empty()
-            || self.pending.iter().any(|it| it.proposal == *proposal);
+            || self.pending.iter().any(|it| it.proposal == *proposal)
+            || (is_from_operator && self.pending.len() < committee.size());
         (self.is_open(proposal) && has_voter && !ballot.approvals.is_empty()).then_some(ballot)
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::harness::*;
 
-fn add_learner(id: u16, firm: u16, committee: &Committee) -> Change {
+pub(crate) fn add_learner(id: u16, firm: u16, committee: &Committee) -> Change {
     let (name, public_key) = (format!("firm-{firm}"), create_key(id).public_key());
     let added = AddedFirm {
         ca_certificate: String::new(),
@@ -177,6 +177,19 @@ fn m11_observer_is_declared_when_it_joins_and_is_never_promoted() {
     assert_eq!(change_roles(&[4], &[]).validate(&observed.committee), expected);
     assert_eq!(Change { observers, ..Change::default() }.validate(&learning.committee), expected);
     assert_eq!(change_roles(&[], &[4]).validate(&observed.committee), Ok(()));
+}
+
+#[test]
+fn m2_new_firm_may_submit_its_approval_first_and_at_another_node() {
+    let fixture = create_governed_fixture(4, 1);
+    let mut cluster = start_current_cluster(&fixture);
+    let change = add_learner(4, 4, &fixture.committee);
+    let proposal = Proposal::new(&fixture.committee, 0, Some(change));
+    for (index, firms) in [(0, &[4][..]), (1, &[1, 2, 3])] {
+        submit_ballots(&mut cluster.nodes[index], &[approve_by_firms(&proposal, firms)]).unwrap();
+        (0..2).for_each(|_| run_among(&mut cluster, &[]));
+    }
+    assert_eq!(cluster.list_epochs(), [1; 4]);
 }
 
 #[test]

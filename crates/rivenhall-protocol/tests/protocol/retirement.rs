@@ -1,7 +1,9 @@
 //! M8, M14: after a retirement, the keys of earlier epochs certify nothing and stop no chain.
 
 use crate::harness::*;
-use crate::membership::{apply_change, change_roles, publish_number, run_among, seal_chain};
+use crate::membership::{
+    add_learner, apply_change, change_roles, publish_number, run_among, seal_chain,
+};
 
 /// Its sibling is node 0.
 const REMOVED: usize = 1;
@@ -83,7 +85,10 @@ fn m8_forged_certificate_needs_more_than_f_endorsements_of_current_voters() {
     {
         cluster.nodes[2].handle_frame(3, &frame);
     }
-    assert!(endorse_batch(&latest, 1, &forged[0]).decode_frame(&latest).is_err());
+    let (_, joined) = latest.decide_change(add_learner(5, 2, &latest.committee));
+    for signer in [1, 5] {
+        assert!(endorse_batch(&joined, signer, &forged[0]).decode_frame(&joined).is_err());
+    }
     let mut endorsed = cluster.nodes[2].clone();
     endorsed.handle_frame(0, &endorse_batch(&latest, 0, &forged[0]));
     endorsed.receive_batches(&forged);
@@ -264,6 +269,20 @@ fn m8_voter_is_not_ready_while_an_earlier_epoch_may_have_certified_more() {
         ]);
     };
     assert_eq!(list_blockers(&open_chain), 1);
+}
+
+#[test]
+fn m14_history_neither_shortens_nor_contradicts_the_committee_file() {
+    let genesis = create_governed_fixture(4, 1);
+    let [earlier, other] = [64, 65].map(|it| genesis.decide_change(change_window(it)).1);
+    let latest = earlier.decide_change(retire_epochs()).1;
+    let verify = |history: &Fixture, known: &Fixture| {
+        HistoryFile::new(&history.committee).verify(&known.committee).map(|it| it.epoch())
+    };
+    assert_eq!([verify(&latest, &earlier), verify(&genesis, &latest)], [Ok(2), Ok(2)]);
+    assert_eq!(verify(&other, &latest), Err(GovernanceError::OtherHistory(0)));
+    let stale = ProposalFile::new(propose_window(&genesis, 0, 66), &ProposalProof::default());
+    assert!(matches!(stale.verify(&latest.committee), Err(GovernanceError::Epoch { .. })));
 }
 
 #[test]

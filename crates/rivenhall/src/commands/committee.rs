@@ -108,6 +108,11 @@ fn print_report(file: &CommitteeFile, committee: &Committee) -> Result<()> {
     let regions = count_nodes(voters.map(|node| node.normalize_region()));
     print_line(format_table([
         format!("Digest:\t{}", committee.genesis_digest()),
+        format!(
+            "Epoch:\t{}, with {} retired",
+            committee.epoch(),
+            committee.first_unretired_epoch()
+        ),
         format!("Nodes (n):\t{}", committee.voter_count()),
         format!("Tolerated faults (f):\t{max_faulty}"),
         format!("Quorum (q):\t{}", committee.quorum()),

@@ -69,7 +69,7 @@ impl Gossip {
         let own_epoch = state.committee().epoch();
         match message {
             GovernanceMessage::Ballot(ballot) if ballot.proposal.epoch == own_epoch => {
-                record_ballot(ballot, state, outbox);
+                record_ballot(ballot, false, state, outbox);
             }
             GovernanceMessage::Ballot(_)
             | GovernanceMessage::Directory(_)

@@ -31,8 +31,15 @@ pub(in crate::replica) fn append_succession(
     append_record(GovernanceRecord::Succession(succession.clone()), state, outbox);
 }
 
-pub(super) fn record_ballot(ballot: &Ballot, state: &mut DurableState, outbox: &mut Outbox) {
-    if let Some(ballot) = state.governance().select_new_approvals(ballot, state.committee()) {
+pub(super) fn record_ballot(
+    ballot: &Ballot,
+    is_from_operator: bool,
+    state: &mut DurableState,
+    outbox: &mut Outbox,
+) {
+    if let Some(ballot) =
+        state.governance().select_new_approvals(ballot, is_from_operator, state.committee())
+    {
         append_record(GovernanceRecord::Ballot(ballot), state, outbox);
     }
 }
@@ -45,13 +52,13 @@ pub(in crate::replica) fn submit_ballots(
     outbox: &mut Outbox,
 ) -> Result<(), GovernanceError> {
     let (mut trial, committee) = (state.governance().clone(), state.committee());
-    // The approval of a firm without voters is kept only beside a voter's.
+    // The approval of a firm without voters is sure to be kept only beside a voter's.
     let mut ballots = Vec::from_iter(ballots);
     ballots.sort_by_key(|ballot| ballot.list_approving_voters(committee).is_empty());
     for ballot in &ballots {
         ballot.proposal.validate(committee)?;
         trial.check_submission(ballot, committee)?;
-        if let Some(ballot) = trial.select_new_approvals(ballot, committee) {
+        if let Some(ballot) = trial.select_new_approvals(ballot, true, committee) {
             trial.apply_ballot(ballot, committee);
         }
     }
@@ -64,7 +71,7 @@ pub(in crate::replica) fn submit_ballots(
             return Err(kept.unwrap_or(ballot).describe_missing_approvals(committee));
         }
     }
-    ballots.iter().for_each(|ballot| record_ballot(ballot, state, outbox));
+    ballots.iter().for_each(|ballot| record_ballot(ballot, true, state, outbox));
     Ok(())
 }
 
