@@ -18,4 +18,4 @@ the earlier rule, because peers may be unable to vote for that branch; a seal en
 
 ## What remains
 
-Each recovery or reopening that starts during such an outage can still add one opening.
+Each recovery that ends during such an outage can still add one opening.

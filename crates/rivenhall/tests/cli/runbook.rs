@@ -198,18 +198,11 @@ pub(crate) const GOVERNANCE_FUNCTIONS: &str = r#"
     }
 "#;
 
-#[tokio::test]
-async fn new_firm_joins_and_publishes_to_a_running_subscriber() {
-    let workspace = Workspace::generate_small_cluster(4);
+/// Starts node 4 of the new firm echo as a learner, with the first three blocks of "Adding a node".
+fn format_learner_steps(workspace: &Workspace) -> String {
     let port = workspace.base_port() + 12;
-    let scenario = format!(
-        r#"{GOVERNANCE_FUNCTIONS}
-        start_nodes 0 1 2 3
-        seq 1 | publish_lines
-        rivenhall subscribe --profile $PROFILE --count 2 > messages &
-        subscriber=$!
-        until test -s messages; do sleep; done
-        FIRM=echo FIRM_DIRECTORY=echo NODE=4 REGION=Lagos
+    format!(
+        r#"FIRM=echo FIRM_DIRECTORY=echo NODE=4 REGION=Lagos
         PEER_ADDRESS=127.0.0.1:{port} GRPC_ADDRESS=127.0.0.1:$(({port} + 1)) HTTP_ADDRESS=127.0.0.1:$(({port} + 2))
         run_block_1
         run_block_2
@@ -219,7 +212,22 @@ async fn new_firm_joins_and_publishes_to_a_running_subscriber() {
         rivenhall client issue --dir echo operator --admin --subscribe '>' --publish '>'
         run_block_3
         NEW_PROFILE=echo/client-operator/client.toml
-        until rivenhall status --profile $NEW_PROFILE | grep '^State: .* a learner'; do sleep; done
+        until rivenhall status --profile $NEW_PROFILE | grep '^State: .* a learner'; do sleep; done"#
+    )
+}
+
+#[tokio::test]
+async fn new_firm_joins_and_publishes_to_a_running_subscriber() {
+    let workspace = Workspace::generate_small_cluster(4);
+    let learner_steps = format_learner_steps(&workspace);
+    let scenario = format!(
+        r#"{GOVERNANCE_FUNCTIONS}
+        start_nodes 0 1 2 3
+        seq 1 | publish_lines
+        rivenhall subscribe --profile $PROFILE --count 2 > messages &
+        subscriber=$!
+        until test -s messages; do sleep; done
+        {learner_steps}
         rivenhall subscribe --profile $NEW_PROFILE --count 1
         run_block_4
         approve firm-0 firm-1
@@ -278,23 +286,13 @@ async fn full_cluster_removes_the_node_that_holds_its_data_and_seals_its_chain()
 #[tokio::test]
 async fn promotion_waits_for_a_lagging_learner_and_a_voter_misses_three_changes() {
     let workspace = Workspace::generate_small_cluster(4);
-    let port = workspace.base_port() + 12;
+    let learner_steps = format_learner_steps(&workspace);
     workspace.write_file("input", ("x".repeat(200_000) + "\n").repeat(200));
     let scenario = format!(
         r#"{GOVERNANCE_FUNCTIONS}
         sed -i 's/20GiB/24MiB/; s/^discard_unread_messages = .*/discard_unread_messages = true/' node-*/node.toml
         start_nodes 0 1 2 3
-        FIRM=echo FIRM_DIRECTORY=echo NODE=4 REGION=Lagos
-        PEER_ADDRESS=127.0.0.1:{port} GRPC_ADDRESS=127.0.0.1:$(({port} + 1)) HTTP_ADDRESS=127.0.0.1:$(({port} + 2))
-        run_block_1
-        run_block_2
-        cp committee.toml echo
-        approve firm-0 firm-1 echo
-        ln -s echo/node-4 node-4
-        rivenhall client issue --dir echo operator --admin --subscribe '>' --publish '>'
-        run_block_3
-        NEW_PROFILE=echo/client-operator/client.toml
-        until rivenhall status --profile $NEW_PROFILE | grep '^State: .* a learner'; do sleep; done
+        {learner_steps}
 
         # The input exceeds the voters' disks.
         systemctl stop rivenhall@4
