@@ -289,7 +289,7 @@ ended epoch until then; publishing had stopped before.
 **Checked.** A quarter of the simulator's seeds add up to two nodes, promote, remove and seal them beside all other faults. They found that a promoted
 learner lost its permission to skip. Real processes found what they did not: a table of held space kept the size that it had at a segment's start.
 The directed tests detected 55 of the 56 mutants of the M rules and O10, and missed "M10 acceptance is not adopted", because the node accepted again before its first ack.
-[Later tests](#liveness-around-a-change) cover that, compaction and a released cluster.
+[Later tests](#liveness-around-a-change) cover that, compaction and a released cluster. They detect all 29 mutants of M9, M10 and the clauses that changed with them.
 
 ## Seals without endorsements
 

@@ -248,5 +248,6 @@ where a node had [learned no epoch](checks-of-tokens-and-epochs.md) in two of fi
 | 523, after those fixes | [Stacked openings](bugs/openings_fill_pending_limit.md), without a change of members | An acked opening is not superseded. |
 | 2467, after those fixes | A defect of the simulator: only a liar held a promotion's succession, and the firms had started another attempt. A producer required a message of that learner. | After the faults, the operators propose that change again. No check has changed. |
 | 10255, likewise | A seal was approved while most nodes were still in the previous epoch. It kept them from delivering what a final ack reported, so they never entered, and no other attempt had `q` acks. | A seal stops only a node that has entered its epoch. |
+| 25235 | A defect of the workload: its `name_quotas` left out the backlog's producer, so the eleventh name was rightly refused. | The quota counts that and the joiners' names. |
 
 `--member-changes` runs only the seeds in which nodes join or leave.

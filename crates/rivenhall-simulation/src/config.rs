@@ -172,8 +172,8 @@ impl Config {
         if self.faulty_nodes.is_empty() || self.nodes_per_firm == 1 {
             // A chain's share exceeds the number of named producers, which never expire.
             self.limits.max_producers = 9 * self.node_count;
-            // The clients have at most 6 names, and the progress check adds one per node.
-            self.limits.name_quotas = [("firm-0".into(), 6 + self.nodes_per_firm as u64)].into();
+            // The clients have at most 6 names, the backlog 1, the joiners 2, and the progress check one per node.
+            self.limits.name_quotas = [("firm-0".into(), 9 + self.nodes_per_firm as u64)].into();
         }
     }
 
