@@ -41,12 +41,18 @@ gets the envelope. With keys, only readers get the plaintext, so the examples ig
 An attestation lists only the versions above those of the query. A digest of the whole directory would be smaller, but a firm that rotates constantly would
 keep any quorum from signing the same one. Nodes poll a file for their firm's key, so `keygen encryption` stays offline, and needs no call or permission.
 
+An independent test found that the first signature named no cluster, so a firm with one HSM key for testing and production had its test key accepted in production.
+The signature now covers the genesis digest, which means that a key can be generated only after the ceremony.
+
 The simulator publishes no keys. `tests/protocol/key_directory.rs` covers E1 to E3.
 
 ## Retries
 
 Deterministic encryption would make a retry's bytes equal, but not after a rotation. So after a conflict the producer decrypts the original, and if the content is equal,
 sends the original's bytes. The node then answers as for any duplicate, so no second path creates receipts.
+
+The same test found that a retry was refused once a reader had left or its key was revoked, although the message was certified. A named producer now looks for
+the original before it refuses a reader.
 
 With one `GetMessage` per message, 64 at a time, a retry took 280 to 460 µs per message. Returning the producer's later messages of the same batch
 brought that to 25 to 44 µs. The two runs had different loads, so compare them with their public column.

@@ -93,6 +93,7 @@ def test_reader_has_a_signed_key_that_unwraps_the_session_key(index: int) -> Non
     reader, session_key = VECTOR["readers"][index], bytes.fromhex(VECTOR["session_key"])
     signed_bytes = (
         b"rivenhall/1/encryption-key".ljust(32, b"\x00")
+        + bytes.fromhex(VECTOR["genesis_digest"])
         + reader["version"].to_bytes(8, "little")
         + bytes.fromhex(reader["public_key"])
         + reader["firm"].encode()

@@ -9,7 +9,8 @@ use rivenhall_protocol::Requirement;
 use tokio::time::timeout;
 
 use super::Shared;
-use crate::{Access, Error};
+use super::draft::Draft;
+use crate::Error;
 
 /// The numbers that one task compares. It takes one lookup for each batch that has any of them.
 const CHUNK_LENGTH: usize = 256;
@@ -57,15 +58,29 @@ impl Shared {
         let key = Requirement { firm, producer, producer_sequence: sequences[0] };
         let (originals, _) =
             self.client.get_messages(key.into(), sequences.len() as u32 - 1).await?;
-        if *originals[0].access() == Access::MissingKey {
-            return Err(Error::Rejected(Access::MissingKey.to_string()));
+        let (mut window, mut retry_count) = (self.window.lock(), 0);
+        for (&sequence, original) in sequences.iter().zip(&originals) {
+            if sequence != original.producer_sequence() {
+                break;
+            }
+            match window.adopt_original(sequence, original) {
+                Ok(true) => retry_count += 1,
+                Err(error) if retry_count == 0 => return Err(error),
+                _ => break,
+            }
         }
-        let mut window = self.window.lock();
-        let pairs = sequences.iter().zip(&originals);
-        Ok(pairs
-            .take_while(|(sequence, it)| {
-                **sequence == it.producer_sequence() && window.adopt_original(**sequence, it)
-            })
-            .count())
+        Ok(retry_count)
+    }
+
+    /// Returns whether `draft` is a retry of the message that has the next number. It then needs no
+    /// key of its readers, who may have left since.
+    pub(super) async fn compare_next_original(&self, draft: &mut Draft) -> Result<bool, Error> {
+        let Some(producer) = self.options.name.clone() else { return Ok(false) };
+        let (firm, producer_sequence) =
+            (self.client.firm().to_owned(), self.window.lock().next_sequence());
+        match self.client.get_message(Requirement { firm, producer, producer_sequence }).await {
+            Err(Error::NotFound(_)) => Ok(false),
+            original => draft.adopt_original(&original?),
+        }
     }
 }

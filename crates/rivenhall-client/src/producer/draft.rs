@@ -9,7 +9,7 @@ use rivenhall_envelope::{Context, Nonce};
 use rivenhall_protocol::{Committee, Digest, Headers, InvalidInput, Message, ProducerName};
 
 use crate::privacy::SenderSession;
-use crate::{Access, DeliveredMessage, Publication};
+use crate::{Access, DeliveredMessage, Error, Publication};
 
 #[derive(Clone)]
 pub(super) struct Draft {
@@ -19,13 +19,17 @@ pub(super) struct Draft {
 
 #[derive(Clone)]
 struct Encryption {
-    session: Arc<SenderSession>,
-    /// Fixed, so that each attempt sends the same envelope.
-    nonce: Nonce,
     /// With the one that marks a private message.
     headers: Headers,
-    /// The envelope with which an earlier attempt has used the number for this same content.
-    original: Option<Bytes>,
+    source: EnvelopeSource,
+}
+
+#[derive(Clone)]
+enum EnvelopeSource {
+    /// The nonce is fixed, so that each attempt sends the same envelope.
+    Session(Arc<SenderSession>, Nonce),
+    /// The envelope with which an earlier attempt has used this number for the same content.
+    Original(Bytes, u64),
 }
 
 impl From<Publication> for Draft {
@@ -40,17 +44,22 @@ impl Draft {
             own if own.is_empty() => session.headers.clone(),
             own => Headers::from_all_pairs(own.iter().chain(session.headers.iter_all()))?,
         };
-        let encryption = Encryption { session, nonce: rand::random(), headers, original: None };
-        self.encryption = Some(encryption.into());
+        let source = EnvelopeSource::Session(session, rand::random());
+        self.encryption = Some(Encryption { headers, source }.into());
         Ok(())
     }
 
     /// The size that `max_payload_bytes` limits.
     pub(super) fn count_limited_bytes(&self) -> usize {
         let Publication { payload, headers, .. } = &self.publication;
-        let get_overhead =
-            |it: &Encryption| it.headers.size_bytes() + it.session.session.get_overhead_bytes();
-        payload.len() + self.encryption.as_deref().map_or(headers.size_bytes(), get_overhead)
+        let Some(encryption) = &self.encryption else {
+            return payload.len() + headers.size_bytes();
+        };
+        let envelope_bytes = match &encryption.source {
+            EnvelopeSource::Session(it, _) => payload.len() + it.session.get_overhead_bytes(),
+            EnvelopeSource::Original(envelope, _) => envelope.len(),
+        };
+        envelope_bytes + encryption.headers.size_bytes()
     }
 
     pub(super) fn validate(
@@ -62,7 +71,13 @@ impl Draft {
         let (size_bytes, max_bytes) =
             (self.count_limited_bytes(), committee.max_limits().max_payload_bytes);
         let payload_bytes = self.publication.payload.len();
-        match self.encryption {
+        match self.encryption.as_ref().map(|it| &it.source) {
+            Some(&EnvelopeSource::Original(_, expected)) if expected != sequence => {
+                let rule = format!(
+                    "the message repeats number {expected}, which a concurrent publish has taken"
+                );
+                Err(InvalidInput::new("producer sequence", sequence, rule))
+            }
             Some(_) if size_bytes > max_bytes => {
                 let overhead_bytes = size_bytes - payload_bytes;
                 let rule = format!(
@@ -91,12 +106,16 @@ impl Draft {
         let Publication { subject, payload, requires, .. } = &self.publication;
         let context =
             Context { firm, producer: name.as_str(), producer_sequence: sequence, subject };
-        let encrypt =
-            || encryption.session.session.encrypt(&encryption.nonce, context, payload).into();
+        let envelope = match &encryption.source {
+            EnvelopeSource::Session(it, nonce) => {
+                it.session.encrypt(nonce, context, payload).into()
+            }
+            EnvelopeSource::Original(envelope, _) => envelope.clone(),
+        };
         Cow::Owned(Publication {
             headers: encryption.headers.clone(),
             requires: requires.clone(),
-            ..Publication::new(subject, encryption.original.clone().unwrap_or_else(encrypt))
+            ..Publication::new(subject, envelope)
         })
     }
 
@@ -104,31 +123,43 @@ impl Draft {
     pub(super) fn hash_content(&self, firm: &str, name: &ProducerName) -> Digest {
         let message = Message { producer: "", ..self.publication.to_message(name, 0) };
         let digest = message.compute_fingerprint(firm);
-        let Some(readers) = &self.publication.readers else { return digest };
-        let readers = BTreeSet::from_iter(readers.iter().map(String::as_str).chain([firm]));
+        let Some(readers) = self.list_readers(firm) else { return digest };
         let payload = format!("{digest} {readers:?}");
         // No valid message has an empty subject.
         Message { subject: "", payload: payload.as_bytes(), ..message }.compute_fingerprint(firm)
     }
 
-    /// Whether a node may report a conflict for the same content.
-    pub(super) fn needs_comparison(&self) -> bool {
-        self.encryption.as_ref().is_some_and(|it| it.original.is_none())
+    fn list_readers<'a>(&'a self, firm: &'a str) -> Option<BTreeSet<&'a str>> {
+        Some(self.publication.readers.as_ref()?.iter().map(String::as_str).chain([firm]).collect())
     }
 
-    /// If `original` has the same content, takes its bytes, for which a node repeats the receipt.
-    pub(super) fn adopt_original(&mut self, original: &DeliveredMessage) -> bool {
-        let Self { publication, encryption: Some(encryption) } = self else { return false };
-        let is_equal = *original.access() == Access::Decrypted
-            && original.readers() == Some(&encryption.session.readers)
-            && *original.payload() == publication.payload
-            && original.subject() == publication.subject
-            && original.requires() == publication.requires
-            && original.headers().iter().eq(publication.headers.iter());
-        if is_equal {
-            encryption.headers = original.headers().clone();
-            encryption.original = Some(original.certified_payload().clone());
+    /// Whether a node may report a conflict for the same content.
+    pub(super) fn needs_comparison(&self) -> bool {
+        self.encryption.as_ref().is_some_and(|it| matches!(it.source, EnvelopeSource::Session(..)))
+    }
+
+    /// If `original` has the same content, takes its bytes, for which a node repeats the receipt. Fails
+    /// if only its plaintext could differ, and this client lacks the key.
+    pub(super) fn adopt_original(&mut self, original: &DeliveredMessage) -> Result<bool, Error> {
+        let readers = original.readers().map(|firms| firms.iter().map(String::as_str).collect());
+        let has_equal_fields = readers == self.list_readers(original.firm())
+            && original.subject() == self.publication.subject
+            && original.requires() == self.publication.requires
+            && original.headers().iter().eq(self.publication.headers.iter());
+        match original.access() {
+            Access::MissingKey if has_equal_fields => {
+                Err(Error::Rejected(Access::MissingKey.to_string()))
+            }
+            Access::Decrypted
+                if has_equal_fields && *original.payload() == self.publication.payload =>
+            {
+                let envelope = original.certified_payload().clone();
+                let source = EnvelopeSource::Original(envelope, original.producer_sequence());
+                self.encryption =
+                    Some(Encryption { headers: original.headers().clone(), source }.into());
+                Ok(true)
+            }
+            _ => Ok(false),
         }
-        is_equal
     }
 }

@@ -111,8 +111,13 @@ impl Producer {
         if let Some(failure) = self.get_stop_failure() {
             return Err(failure.reason);
         }
-        let session = self.shared.client.get_session(readers, self.shared.options.timeout).await?;
-        Ok(draft.set_session(session)?)
+        match self.shared.client.get_session(readers, self.shared.options.timeout).await {
+            Err(reason @ FailureReason::InvalidInput(_)) => {
+                let is_retry = Box::pin(self.shared.compare_next_original(draft)).await;
+                is_retry.map_err(FailureReason::CannotCompare)?.then_some(()).ok_or(reason)
+            }
+            session => Ok(draft.set_session(session?)?),
+        }
     }
 
     /// Waits until every queued message has an outcome. Concurrent publishes wait meanwhile.

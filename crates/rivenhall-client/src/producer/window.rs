@@ -14,7 +14,8 @@ use super::congestion::CongestionWindow;
 use super::draft::Draft;
 use super::{ProducerCounters, ProducerOptions};
 use crate::{
-    Certified, DeliveredMessage, Failure, FailureReason, Outcome, PendingOutcome, Publication,
+    Certified, DeliveredMessage, Error, Failure, FailureReason, Outcome, PendingOutcome,
+    Publication,
 };
 
 /// A node spends as much on one request as on about this many bytes.
@@ -112,6 +113,11 @@ impl Window {
         self.first_sequence
     }
 
+    /// The number of the next queued message.
+    pub(super) fn next_sequence(&self) -> u64 {
+        self.first_sequence + self.entries.len() as u64
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }
@@ -158,7 +164,11 @@ impl Window {
     }
 
     /// [`Draft::adopt_original`], between attempts.
-    pub(super) fn adopt_original(&mut self, sequence: u64, original: &DeliveredMessage) -> bool {
+    pub(super) fn adopt_original(
+        &mut self,
+        sequence: u64,
+        original: &DeliveredMessage,
+    ) -> Result<bool, Error> {
         self.entries[(sequence - self.first_sequence) as usize].draft.adopt_original(original)
     }
 
@@ -184,7 +194,7 @@ impl Window {
         if is_due && self.is_empty() && !self.is_stopped() {
             self.renew_name(unix_time);
         }
-        let sequence = self.first_sequence + self.entries.len() as u64;
+        let sequence = self.next_sequence();
         if let Err(reason) = self.validate_draft(&draft, sequence) {
             return self.refuse_draft(&draft, reason);
         }
@@ -197,13 +207,14 @@ impl Window {
     /// Fails `draft` without giving it a number, and stops the producer.
     pub(super) fn refuse_draft(&mut self, draft: &Draft, reason: FailureReason) -> PendingOutcome {
         let failure = self.stop_failure.clone().unwrap_or_else(|| {
-            let expected_sequence = self.first_sequence + self.entries.len() as u64;
+            let expected_sequence = self.next_sequence();
             let failure = Failure { reason, expected_sequence };
             self.stop_after(&failure);
             failure
         });
         let (outcome, receiver) = oneshot::channel();
-        let is_unknown = self.has_unknown_content(draft);
+        let is_unknown = self.has_unknown_content(draft)
+            || matches!(failure.reason, FailureReason::CannotCompare(_));
         let to_outcome = if is_unknown { Outcome::Unknown } else { Outcome::Refused };
         self.report_outcome(outcome, to_outcome(failure));
         PendingOutcome { receiver, producer_sequence: None }

@@ -19,22 +19,36 @@ pub(crate) fn create_private_key(index: u8) -> [u8; 32] {
 
 impl Fixture {
     pub(crate) fn new() -> Self {
-        let (mut members, mut signers, mut keys, mut keyrings) = (vec![], vec![], vec![], vec![]);
-        for index in 0..5 {
-            let (firm, mut keyring) = (format!("firm-{index}"), Keyring::default());
-            let signer = SigningKey::from_seed([0x20 + index; 32]);
+        let get_name = |index| format!("firm-{index}");
+        let create_signer = |index: u8| SigningKey::from_seed([0x20 + index; 32]);
+        let create_member = |index| Member {
+            firm: get_name(index),
+            public_key: SigningKey::from_seed([index; 32]).public_key(),
+        };
+        let committee = Committee::new((0..5).map(create_member).collect(), Limits::default());
+        let signers = (0..5).map(|index| (get_name(index), create_signer(index).public_key()));
+        let committee = committee.unwrap().with_governance_keys(signers.collect()).unwrap();
+        let create_keys = |index| {
+            let (firm, mut keyring) = (get_name(index), Keyring::default());
             let public_key = keyring.insert_key(&create_private_key(index));
             let version = 1_800_000_000 + u64::from(index);
-            let signature =
-                signer.sign(&EncryptionKey::build_signed_bytes(&firm, version, &public_key));
-            let node_key = SigningKey::from_seed([index; 32]).public_key();
-            members.push(Member { firm: firm.clone(), public_key: node_key });
-            signers.push((firm.clone(), signer.public_key()));
-            keys.push(EncryptionKey { firm, version, public_key, signature });
-            keyrings.push(keyring);
-        }
-        let committee = Committee::new(members, Limits::default()).unwrap();
-        let committee = committee.with_governance_keys(signers.into_iter().collect()).unwrap();
+            let bytes = EncryptionKey::build_signed_bytes(
+                committee.genesis_digest(),
+                &firm,
+                version,
+                &public_key,
+            );
+            (
+                EncryptionKey {
+                    firm,
+                    version,
+                    public_key,
+                    signature: create_signer(index).sign(&bytes),
+                },
+                keyring,
+            )
+        };
+        let (keys, keyrings) = (0..5).map(create_keys).unzip();
         Self { committee, keys, keyrings }
     }
 

@@ -157,6 +157,7 @@ fn vectors_match() {
         reader
     });
     let actual = json!({
+        "genesis_digest": fixture.committee.genesis_digest(),
         "firm": CONTEXT.firm,
         "producer": CONTEXT.producer,
         "producer_sequence": CONTEXT.producer_sequence,

@@ -11,6 +11,7 @@ use rivenhall_protocol::{Committee, InvalidInput, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::authority::FirmAuthority;
+use super::encryption::KEYRING_FILE;
 use super::files::{
     PRIVATE_MODE, PUBLIC_MODE, create_empty_directory, create_private_directory,
     get_credential_paths, write_credentials, write_file, write_toml,
@@ -209,7 +210,8 @@ impl FirmDirectory {
             return Err(InvalidInput::new("firm directory", self.path.display(), rule).into());
         }
         let committee = Path::new("..").join(committee);
-        let encryption_keys = self.find_keyring(Path::new(".."));
+        let encryption_keys =
+            self.keyring_path().exists().then(|| Path::new("..").join(KEYRING_FILE));
         let profile =
             Profile { committee, encryption_keys, ..create_profile(Path::new(""), endpoints) };
         profile

@@ -17,6 +17,7 @@ use std::path::{Path, PathBuf};
 
 use rivenhall_api::{NodeEndpoint, Profile};
 
+use self::encryption::KEYRING_FILE;
 use self::files::{PRIVATE_MODE, write_toml};
 pub use self::firm::FirmDirectory;
 use self::firm::{create_node_config, create_profile};
@@ -36,12 +37,16 @@ pub fn generate_cluster(plan: &ClusterPlan, directory: &Path) -> Result<ClusterL
         return Err(NodeError::AlreadyExists(layout.committee_path()));
     }
     let firms = BTreeSet::from_iter(plan.nodes.iter().map(|node| &node.firm));
-    let member_paths = firms.into_iter().map(|firm| generate_firm(plan, &layout, firm));
+    let member_paths = firms.iter().map(|firm| generate_firm(plan, &layout, firm));
     let member_paths = member_paths.collect::<Result<Vec<_>>>()?;
     let assembled = AssembledCommittee::new(&member_paths, plan.limits.clone(), None)?;
     for node in assembled.committee.node_ids() {
         let data_directory = layout.node_directory(node).join(&plan.storage.data_directory);
         format_data_directory(&data_directory, &assembled.committee, node)?;
+    }
+    for firm in firms.iter().filter(|_| plan.has_encryption_keys) {
+        let directory = FirmDirectory::open(&layout.firm_directory(firm))?;
+        directory.generate_cluster_key(assembled.committee.genesis_digest())?;
     }
     assembled.save(&layout.committee_path())?;
     Ok(layout)
@@ -54,11 +59,8 @@ fn generate_firm(plan: &ClusterPlan, layout: &ClusterLayout, name: &str) -> Resu
     let relative_path = relative_layout.firm_directory(name);
     let firm = FirmDirectory::create(&path, name, relative_layout.committee_path())?;
     firm.generate_governance_key(false, None)?;
-    if plan.has_encryption_keys {
-        firm.generate_encryption_key()?;
-    }
     let create_profile = |endpoints| Profile {
-        encryption_keys: firm.find_keyring(&relative_path),
+        encryption_keys: plan.has_encryption_keys.then(|| relative_path.join(KEYRING_FILE)),
         ..create_profile(&relative_path, endpoints)
     };
     let mut endpoints = Vec::new();

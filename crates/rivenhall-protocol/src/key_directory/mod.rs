@@ -19,7 +19,9 @@ pub type KeyVersions = BTreeMap<String, u64>;
 pub enum DirectoryError {
     #[error("firm {0:?} has no governance key in the committee")]
     NoGovernanceKey(String),
-    #[error("the encryption key of firm {0:?} is not signed by its governance key")]
+    #[error(
+        "the encryption key of firm {0:?} is not signed by its governance key for this cluster"
+    )]
     KeySignature(String),
     #[error("the encryption key of firm {0:?} is older than a version that a node has attested")]
     Rollback(String),
@@ -44,10 +46,16 @@ pub struct EncryptionKey {
 }
 
 impl EncryptionKey {
-    /// What the governance key signs.
-    pub fn build_signed_bytes(firm: &str, version: u64, public_key: &[u8; 32]) -> Vec<u8> {
+    /// What the governance key signs. A firm may use the same one in a test cluster.
+    pub fn build_signed_bytes(
+        genesis_digest: Digest,
+        firm: &str,
+        version: u64,
+        public_key: &[u8; 32],
+    ) -> Vec<u8> {
         let domain = Domain::ENCRYPTION_KEY;
-        [domain.as_bytes(), &version.to_le_bytes(), public_key, firm.as_bytes()].concat()
+        [domain.as_bytes(), &genesis_digest.0, &version.to_le_bytes(), public_key, firm.as_bytes()]
+            .concat()
     }
 
     /// E1: checks the signature with the firm's governance key in `committee`.
@@ -55,7 +63,8 @@ impl EncryptionKey {
         let Self { firm, version, public_key, signature } = self;
         let signer = committee.governance_keys().get(firm);
         let signer = signer.ok_or_else(|| DirectoryError::NoGovernanceKey(firm.clone()))?;
-        let bytes = Self::build_signed_bytes(firm, *version, public_key);
+        let bytes =
+            Self::build_signed_bytes(committee.genesis_digest(), firm, *version, public_key);
         ensure(signer.has_signed(&bytes, *signature), DirectoryError::KeySignature(firm.clone()))
     }
 

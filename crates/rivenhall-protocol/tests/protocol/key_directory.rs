@@ -8,7 +8,13 @@ const NONCE: Digest = Digest([7; 32]);
 
 fn sign_key(firm: u16, version: u64, signer: &SigningKey) -> EncryptionKey {
     let (firm, public_key) = (format!("firm-{firm}"), [version as u8; 32]);
-    let signature = signer.sign(&EncryptionKey::build_signed_bytes(&firm, version, &public_key));
+    let genesis_digest = create_governed_fixture(4, 1).committee.genesis_digest();
+    let signature = signer.sign(&EncryptionKey::build_signed_bytes(
+        genesis_digest,
+        &firm,
+        version,
+        &public_key,
+    ));
     EncryptionKey { firm, version, public_key, signature }
 }
 
@@ -73,6 +79,14 @@ fn e1_key_whose_frames_are_lost_reaches_every_node_and_returns_to_an_empty_disk(
     cluster.nodes[2].advance_replica();
     cluster.run_for(SECOND);
     assert_eq!(list_logged_versions(&cluster.nodes[1]), [5]);
+}
+
+#[test]
+fn e1_key_is_invalid_in_another_cluster_with_the_same_governance_key() {
+    let key = sign_key(1, 5, &create_governance_key(1));
+    let is_valid =
+        |node_count| key.verify(&create_governed_fixture(node_count, 1).committee).is_ok();
+    assert_eq!([4, 5].map(is_valid), [true, false]);
 }
 
 #[test]

@@ -84,7 +84,9 @@ async fn private_trade_is_read_by_its_firms_across_a_rotation_and_disclosed_to_a
 async fn e3_replaced_governance_key_revokes_the_encryption_key_only_for_new_messages() {
     let cluster = start_cluster().await;
     let publish = || cluster.publish("firm-0", "--readers firm-1", SECRET);
-    publish().await.expect_success();
+    let publish_named =
+        |payload| cluster.publish("firm-0", "--readers firm-1 --producer desk", payload);
+    let receipt = publish_named(SECRET).await.expect_json_lines().remove(0);
     for command in [
         "keygen governance --dir firm-1 --replace",
         "committee propose --profile firm-0/client.toml --replace-governance-key firm-1/member.toml --output proposal",
@@ -98,6 +100,8 @@ async fn e3_replaced_governance_key_revokes_the_encryption_key_only_for_new_mess
     }
     wait_until(async || read_versions(&cluster).await[1].is_none()).await;
     publish().await.expect_failure(REFUSED, &["firm-1", "keygen encryption"]);
+    assert_eq!(publish_named(SECRET).await.expect_json_lines()[0]["id"], receipt["id"]);
+    publish_named("other").await.expect_failure(REFUSED, &["keygen encryption"]);
     cluster.run("keygen encryption --dir firm-1").await.expect_success();
     wait_until(async || read_versions(&cluster).await[1].is_some()).await;
     publish().await.expect_success();
