@@ -209,6 +209,16 @@ impl StatusReport {
         })
     }
 
+    /// The members that had not stated support for the protocol `version` at their last handshake.
+    pub fn list_members_without_version(
+        &self,
+        version: u32,
+    ) -> impl Iterator<Item = &MemberReport> {
+        self.members
+            .iter()
+            .filter(move |it| it.is_member() && it.max_protocol_version < Some(version))
+    }
+
     /// Such as "node 3 of firm-1".
     pub fn describe_holders(&self) -> impl Iterator<Item = String> {
         self.holder_firms.iter().map(|(holder, firm)| format!("{holder} of {firm}"))

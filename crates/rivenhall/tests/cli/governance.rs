@@ -194,6 +194,19 @@ async fn firms_resolve_a_split_vote_in_the_next_attempt() {
 }
 
 #[tokio::test]
+async fn approved_version_that_no_node_supports_waits_for_them_and_stops_nothing() {
+    let cluster = Cluster::start().await;
+    let command = "propose --protocol-version 1000 --output next.toml";
+    cluster.run_committee("firm-0", command).await.expect_success();
+    for firm in FIRMS {
+        cluster.approve_proposal(firm, "next", "").await.expect_success();
+    }
+    let result = cluster.run_committee("firm-0", "submit next-firm-0.toml next-firm-1.toml").await;
+    result.expect_output(&["Epoch: 0", "Waiting for nodes: 0, 1, 2, 3"]);
+    cluster.publish("node-2", "--lines", "a").await.expect_success();
+}
+
+#[tokio::test]
 async fn bad_input_is_refused_and_changes_nothing() {
     let (cluster, other) = tokio::join!(Cluster::start(), Cluster::start());
     let cases = [

@@ -160,8 +160,7 @@ async fn print_difference(profile: ProfileArgument, path: &Path) -> Result<()> {
 
 /// M15: a quorum suffices to raise the version, but every other member would then be a fault.
 fn check_support(version: u32, status: &StatusReport) -> Result<()> {
-    let members = status.members.iter().filter(|member| member.is_member());
-    let outdated = members.filter(|member| member.max_protocol_version < Some(version));
+    let outdated = status.list_members_without_version(version);
     let outdated = Vec::from_iter(outdated.map(|it| format!("node {} of {}", it.node, it.firm)));
     ensure!(
         outdated.is_empty(),

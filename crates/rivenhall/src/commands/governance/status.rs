@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
+use rivenhall_api::StatusReport;
 use rivenhall_client::Client;
 use rivenhall_protocol::{Ballot, Committee, Digest, Limits, NodeId};
 use serde::Serialize;
@@ -76,7 +77,13 @@ impl<'a> ProposalStatus<'a> {
 }
 
 pub(super) async fn print_status(client: &Client, is_json: bool) -> Result<()> {
-    let (report, committee) = client.get_governance().await?;
+    let (mut report, committee) = client.get_governance().await?;
+    // M15: only the transport knows which nodes cannot accept a version.
+    let approved = report.ballots.iter().find(|ballot| ballot.is_complete(&committee));
+    if let Some(version) = approved.and_then(|it| it.proposal.change.as_ref()?.protocol_version) {
+        let status = StatusReport::new(client.get_status().await?, &committee)?;
+        report.awaited_nodes.extend(status.list_members_without_version(version).map(|it| it.node));
+    }
     let committee = &*committee;
     let has_no_key = |firm: &&str| !committee.governance_keys().contains_key(*firm);
     let status = Status {
