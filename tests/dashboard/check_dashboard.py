@@ -181,8 +181,8 @@ def check_names(page: Page, deployment: Deployment) -> None:
     page.route("**/dashboard.json", edit_response)
     for section in ["conditions", "regions", "stalls", "retention", "evidence"]:
         expect(page.locator(f"#{section}")).to_contain_text(MARKUP)
-    for text in ["Epoch0", f"Learnersnode 1 of {MARKUP}", f"Not approved by {MARKUP}"]:
-        expect(page.locator("#governance")).to_contain_text(text, ignore_case=True)
+    for text in ["Epoch0", f"LearnersNode 1 · {MARKUP}", f"Not approved by {MARKUP}"]:
+        expect(page.locator("#governance")).to_contain_text(text)
     assert page.locator("img").count() == 0
     assert page.evaluate("document.documentElement.scrollWidth") == 400
     page.unroute_all(behavior="wait")
