@@ -16,10 +16,6 @@ const HEADER_BYTES: usize = FIELD_BYTES + TAG_BYTES;
 /// a scan of metadata alone still skips most of a large payload.
 const READ_AHEAD_BYTES: u64 = 64 << 10;
 
-/// A write ends with the record that reaches this size, so that it copies what the checksums have just
-/// brought into the CPU's cache.
-const WRITE_BYTES: u64 = 512 << 10;
-
 /// In the tags of a carry file. No segment starts at this index.
 const CARRY_FIRST_INDEX: LogIndex = LogIndex(0);
 
@@ -155,25 +151,21 @@ impl Segment {
         &self,
         mut end: Position,
         synced_index: LogIndex,
-        records: impl Iterator<Item = &'a Encoded>,
+        records: impl Iterator<Item = &'a Encoded> + Clone,
     ) -> Result<Vec<EncodedHeader>> {
-        let (mut headers, mut piece_offset, mut piece) = (Vec::new(), end.offset, Vec::new());
-        let mut records = records.peekable();
-        while let Some(record) = records.next() {
+        let start_offset = end.offset;
+        let encode_header = |record| {
             let (header, mut encoded) =
                 (RecordHeader::new(end.index, synced_index, record), [0; HEADER_BYTES]);
             let (fields, tag) = encoded.split_at_mut(FIELD_BYTES);
             header.encode_fields(fields);
             tag.copy_from_slice(&self.compute_tag(end.offset, fields));
             end.advance(&header);
-            headers.push(encoded);
-            piece.push((encoded, record));
-            if end.offset - piece_offset >= WRITE_BYTES || records.peek().is_none() {
-                let parts = piece.iter().flat_map(|(header, record)| list_parts(header, record));
-                self.file.write_at(parts, std::mem::replace(&mut piece_offset, end.offset))?;
-                piece.clear();
-            }
-        }
+            encoded
+        };
+        let headers = Vec::from_iter(records.clone().map(encode_header));
+        let parts = headers.iter().zip(records).flat_map(|(header, it)| list_parts(header, it));
+        self.file.write_at(parts, start_offset)?;
         Ok(headers)
     }
 
