@@ -41,7 +41,7 @@ load average was 30 to 100, on Zen 4.
   a transposition by general permutations. I had expected 2.5%, and forgot that the library's assembly would be faster on the whole blocks.
 - **`node_cost`'s peers had to follow the new dissemination.** They made the node the exit of its whole region, so it sent 156 MB/s. They also sent no
   timestamps, so a starved node never noticed its queue. They now skip a congested node as a relay, and thin their acks as it asks. They still announce
-  nothing and answer no request, so a real node has more frames, and a node that is behind is not modeled.
+  nothing and answer no request, so a real node has more frames, and a node that is behind is not modeled. [That came later](catch-up-cost.md).
 
 ## Beside 5fc7d67
 

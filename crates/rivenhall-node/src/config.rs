@@ -45,9 +45,10 @@ pub struct NodeConfig {
     pub discard_unread_messages: bool,
     /// Also serves gRPC on this Unix socket, which spares clients on the same machine the encryption.
     pub grpc_socket: Option<PathBuf>,
-    /// Keeps every core busy at idle priority while the node is congested or behind, which has halved the
-    /// steal of a contended virtual machine. It is off because it would use up a container's CPU quota;
-    /// turn it on where the node has a virtual machine with steal to itself (`journal/catch-up-cost.md`).
+    /// Keeps every core busy at idle priority while the node is congested or behind, which lowers the
+    /// highest steal by a third to a half. It is off because it would use up a container's CPU quota, and
+    /// its gain in latency is unproven. Turn it on if the node has a virtual machine to itself, and steal
+    /// keeps it behind (`journal/catch-up-cost.md`).
     #[serde(default)]
     pub poll_idle_cores: bool,
     pub listen: ListenAddresses,

@@ -43,6 +43,21 @@ fn every_mutation_of_a_signed_frame_is_rejected() {
 }
 
 #[test]
+fn batch_that_is_hashed_before_its_bundle_is_accepted_only_unchanged() {
+    let fixture = Fixture::new();
+    let (committee, batch) = (&fixture.committee, &fixture.create_chain(1, 1, "order")[0]);
+    let original = encode_batch(&batch.header, &batch.body).to_frame();
+    let hash_frame = |frame| UnverifiedMessage::hash_frame(frame, committee);
+    assert!(matches!(hash_frame(original.clone()), UnverifiedMessage::Batch(_)));
+    let is_accepted = |frame| {
+        let messages = PeerMessage::decode_bundle([hash_frame(frame)], committee);
+        matches!(messages.as_deref(), Ok([PeerMessage::Batch(_)]))
+    };
+    assert!(is_accepted(original.clone()));
+    assert_eq!(list_mutations(&original).find(|frame| is_accepted(frame.clone())), None);
+}
+
+#[test]
 fn every_mutation_of_a_message_certificate_is_rejected() {
     let fixture = Fixture::new();
     for bytes in list_mutations(&create_message_certificates(&fixture)[4].encode()) {

@@ -20,6 +20,22 @@ fn each_commit_syncs_once_and_once_more_for_an_own_batch() {
 }
 
 #[test]
+fn b11_unsynced_batches_evict_committed_ones_from_the_cache() {
+    let options = StoreOptions { batch_cache_bytes: 1 << 20, ..StoreOptions::default() };
+    let mut store = HistoryStore::open(format_node(NODE), options).unwrap();
+    store.commit_groups(usize::MAX).unwrap();
+    let mut records = HISTORY.iter().flatten();
+    let (index, batch) = records.rfind(|it| matches!(it.1, Record::Batch(_))).unwrap();
+    let list_unsynced = |numbers: std::ops::Range<u64>| {
+        Vec::from_iter(numbers.map(|it| (LogIndex(u64::from(u32::MAX) + it), batch.clone())))
+    };
+    store.reader.show_unsynced(list_unsynced(0..1));
+    assert!(store.reader.get_cached_batch(*index).is_some());
+    store.reader.show_unsynced(list_unsynced(1..10_000));
+    assert!(store.reader.get_cached_batch(*index).is_none());
+}
+
+#[test]
 fn failed_write_or_sync_is_invisible_and_disables_the_writer() {
     let has_delivery =
         |group: &Vec<_>| group.iter().any(|(_, record)| matches!(record, Record::Delivery(_)));
