@@ -76,7 +76,7 @@ impl AckPuller {
         overlay: &Overlay,
         view: View,
     ) {
-        let class = match overlay.list_links().any(|link| link == peer) {
+        let class = match overlay.is_link(peer) {
             true if overlay.is_announcing(peer) => PeerClass::Neighbor,
             true => PeerClass::Link,
             false => PeerClass::Other,

@@ -119,6 +119,11 @@ impl Links {
         }
     }
 
+    /// What `peer` has asked for.
+    pub(super) fn get_write_interval(&self, peer: NodeId) -> Duration {
+        self.links[peer.index()].write_interval
+    }
+
     pub(super) fn get_own_load(&self) -> NodeLoad {
         self.own_load
     }

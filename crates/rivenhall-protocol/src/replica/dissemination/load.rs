@@ -19,13 +19,15 @@ pub(super) struct LoadTracker {
     /// What this node asks of its peers. In a longer write, more acks replace earlier ones.
     pub(super) write_interval: Duration,
     congested_until: Duration,
+    overloaded_until: Duration,
     updated_at: Duration,
 }
 
 impl LoadTracker {
-    /// Whether a gap may stem from this node's own queue or backlog, and so from no failed path.
-    pub(super) fn has_recent_overload(&self, view: View) -> bool {
-        view.now + CONGESTION_HOLD_DURATION < self.congested_until + view.timing.max_live_lag
+    /// Whether a gap may stem from this node's backlog or from an overload of the committee, and so from no
+    /// failed path. A node that alone has a queue waits it out before a repair, and may subscribe after one.
+    pub(super) fn is_overloaded(&self, now: Duration) -> bool {
+        now < self.overloaded_until
     }
 
     pub(super) fn update_load(
@@ -34,6 +36,13 @@ impl LoadTracker {
         overlay: &Overlay,
         View { now, peers, timing, .. }: View,
     ) {
+        let count_loaded =
+            || overlay.list_links().filter(|&it| peers[it].load != NodeLoad::Normal).count();
+        if backlog.is_behind
+            || (peers.is_congested() && 3 * count_loaded() > overlay.list_links().count())
+        {
+            self.overloaded_until = now + timing.max_live_lag;
+        }
         if peers.is_congested() || backlog.is_behind {
             self.congested_until = now + CONGESTION_HOLD_DURATION;
         }

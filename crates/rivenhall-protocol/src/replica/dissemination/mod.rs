@@ -49,7 +49,7 @@ use crate::types::ids::{LogIndex, NodeId};
 use crate::types::maintenance::MaintenanceReport;
 use crate::types::output::{Outgoing, Output};
 use crate::types::range::{RangeResponse, RebuildOutcome};
-use crate::wire::link::{Lane, LinkUpdate, NodeLoad};
+use crate::wire::link::{Feed, Lane, LinkUpdate, NodeLoad};
 use crate::wire::{Fetch, FetchKind, PeerMessage};
 
 #[derive(Clone, Copy)]
@@ -204,8 +204,9 @@ impl Disseminator {
         {
             self.handle_fetch_done(peer, fetch, view, outbox);
         }
-        let is_link = self.overlay.list_links().any(|link| link == peer);
-        !is_old && (view.peers.topology.is_local(peer) || (is_link && pull.is_none()))
+        !is_old
+            && (view.peers.topology.is_local(peer)
+                || (self.overlay.is_link(peer) && pull.is_none()))
     }
 
     /// Takes a peer's ack after the tally has. `is_new` is whether it is its signer's newest.
@@ -238,37 +239,44 @@ impl Disseminator {
         view: View,
         outbox: &mut Outbox,
     ) {
-        let Self { overlay, links, pusher, subscriptions, .. } = self;
         let feed = item.get_feed();
-        let is_first_exit = overlay.get_first_exit(feed) == view.state.node();
+        let is_first_exit = self.overlay.get_first_exit(feed) == view.state.node();
         let is_unrequested = matches!(arrival, Arrival::Push)
-            && (is_first_exit || subscriptions.get_peer(feed) != Some(peer));
+            && (is_first_exit || self.subscriptions.get_peer(feed) != Some(peer));
         match arrival {
             Arrival::Push | Arrival::Pull => {
-                subscriptions.handle_item((item, peer, is_new), links, view)
+                let arrival = (feed, item.get_number(), peer, is_new);
+                self.subscriptions.handle_item(arrival, &mut self.links, view);
             }
-            // A neighbor announces what it has, unless it is the signer and has pushed it to an exit.
-            Arrival::Repair { .. } if overlay.is_announcing(peer) && peer != feed.signer => {}
-            Arrival::Repair { .. }
-                if view.peers[peer].load != NodeLoad::Normal
-                    || !is_new
-                    || self.load_tracker.has_recent_overload(view)
-                    || !self.batch_puller.has_budget() => {}
-            Arrival::Repair { requested_at } if subscriptions.is_starting(feed, requested_at) => {}
-            // It answers requests and pushes nothing, so the next repair goes to another peer.
-            Arrival::Repair { .. }
-                if subscriptions.get_peer(feed) == Some(peer) && feed.lane != Lane::Acks =>
-            {
-                self.scheduler.record_delay(peer, REQUEST_TIMEOUT / 2, view.now);
-                links.schedule_tick(peer, view).subscriptions.insert(feed, true);
-            }
-            Arrival::Repair { .. } => {
-                outbox.counters.increment(Counter::FeedSubscribed);
-                subscriptions.handle_repair(peer, feed, overlay, links, view);
+            Arrival::Repair { requested_at } => {
+                if is_new && !self.subscriptions.is_starting(feed, requested_at) {
+                    self.handle_failed_path(peer, feed, view, outbox);
+                }
             }
         }
         if is_new {
+            let Self { overlay, links, pusher, .. } = self;
             pusher.forward_item((item, peer, is_unrequested), overlay, links, view, outbox);
+        }
+    }
+
+    /// Takes an item of `feed` that only a repair by `peer` has brought.
+    fn handle_failed_path(&mut self, peer: NodeId, feed: Feed, view: View, outbox: &mut Outbox) {
+        // A neighbor announces what it has, unless it is the signer and has pushed it to an exit.
+        if (self.overlay.is_announcing(peer) && peer != feed.signer)
+            || !subscriptions::is_served(feed, peer, view.peers[peer].load)
+            || self.load_tracker.is_overloaded(view.now)
+            || !self.batch_puller.has_budget()
+        {
+            return;
+        }
+        if self.subscriptions.get_peer(feed) == Some(peer) && feed.lane != Lane::Acks {
+            // It answers requests and pushes nothing, so the next repair goes to another peer.
+            self.scheduler.record_delay(peer, REQUEST_TIMEOUT / 2, view.now);
+            self.links.schedule_tick(peer, view).subscriptions.insert(feed, true);
+        } else {
+            outbox.counters.increment(Counter::FeedSubscribed);
+            self.subscriptions.subscribe_path(peer, feed, &self.overlay, &mut self.links, view);
         }
     }
 
@@ -388,10 +396,10 @@ impl Disseminator {
                 has_requests = batch_puller.advance(backlog, is_covered, scheduler, view, outbox);
             }
         }
-        if view.peers.is_congested() || self.backlog.is_behind {
+        self.load_tracker.update_load(&self.backlog, &self.overlay, view);
+        if self.load_tracker.is_overloaded(view.now) {
             self.subscriptions.cancel_all(&mut self.links, view);
         }
-        self.load_tracker.update_load(&self.backlog, &self.overlay, view);
         self.links.set_own_load(&self.load_tracker, view);
         self.links.send_writes(has_requests, view, outbox);
 
@@ -439,7 +447,7 @@ impl Disseminator {
         // A node that is behind saves its CPU time for the backlog, and so requests that in large steps.
         if !self.backlog.is_behind || self.round_index.is_multiple_of(ROUNDS_PER_ROTATION) {
             self.announce_acks(view);
-            self.batch_puller.offers.sample_claims(&self.overlay, view);
+            self.batch_puller.offers.sample_claims(&self.overlay, &self.links, view);
         }
         self.batch_puller.offers.promote_claims(self.backlog.is_behind, view);
         self.batch_puller.refill_budget(view.now);

@@ -4,9 +4,10 @@
 //! the pushes, so it becomes one after a delay. Each peer's claims age separately, so that a false
 //! claim makes no other one due.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::links::Links;
 use super::overlay::Overlay;
 use crate::replica::timing::MAX_ROUND_TRIP;
 use crate::replica::view::View;
@@ -24,14 +25,14 @@ pub(super) struct ChainOffers {
     pub(super) claims: BTreeMap<NodeId, Height>,
 }
 
-/// The time, and each claim above the stored height: its chain, its peer and its height.
-type Sample = (Duration, Vec<(NodeId, NodeId, Height)>);
+/// A chain, a peer, and the height up to which that peer has the chain.
+type Claim = (NodeId, NodeId, Height);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Offers {
     pub(super) chains: BTreeMap<NodeId, ChainOffers>,
-    /// By the delay until they are due, each oldest first.
-    samples: [VecDeque<Sample>; 3],
+    /// The claims above the stored heights, by the time at which their repair delay starts.
+    samples: BTreeMap<Duration, Vec<Claim>>,
     round_index: usize,
 }
 
@@ -40,9 +41,32 @@ fn get_claim(chain: NodeId, peer: NodeId, view: View) -> Height {
     claims.acked[peer.index()].max(claims.delivered[peer.index()])
 }
 
+/// How much longer than the repair delay the claim of `peer` on `chain` waits.
+fn compute_extra_delay(
+    chain: NodeId,
+    peer: NodeId,
+    overlay: &Overlay,
+    links: &Links,
+    view: View,
+) -> Duration {
+    let is_local = overlay.topology.is_local(peer);
+    // A gap is usually the whole region's, and a few copies across regions repair it.
+    let is_late_repairer = !(is_local || overlay.is_first_repairer(chain));
+    let is_unlinked = !overlay.is_link(peer);
+    if peer != chain {
+        return MAX_ROUND_TRIP * u32::from(is_late_repairer || is_unlinked);
+    }
+    // A starved signer's ack overtakes its batches, and each request would delay them more. Its write
+    // interval is an eighth of its lag.
+    let is_starved = view.peers[peer].load != NodeLoad::Normal;
+    let step_count = u32::from(is_late_repairer) + u32::from(is_unlinked) + u32::from(is_starved);
+    MAX_ROUND_TRIP * step_count
+        + links.get_write_interval(peer) * 8 * u32::from(is_starved && !is_local)
+}
+
 impl Offers {
     pub(super) fn is_empty(&self) -> bool {
-        self.chains.is_empty() && self.samples.iter().all(VecDeque::is_empty)
+        self.chains.is_empty() && self.samples.is_empty()
     }
 
     /// Returns whether any is missing.
@@ -68,34 +92,20 @@ impl Offers {
         has_missing
     }
 
-    pub(super) fn sample_claims(&mut self, overlay: &Overlay, view: View) {
+    pub(super) fn sample_claims(&mut self, overlay: &Overlay, links: &Links, view: View) {
         self.round_index = (self.round_index + 1) % ROUNDS_PER_ROTATION;
-        let links = BTreeSet::from_iter(overlay.list_links());
         let is_sampled = |peer: &NodeId| {
-            peer.index() % ROUNDS_PER_ROTATION == self.round_index || links.contains(peer)
+            peer.index() % ROUNDS_PER_ROTATION == self.round_index || overlay.is_link(*peer)
         };
         let peers = Vec::from_iter(view.peers.connected_ids().filter(is_sampled));
-        let mut samples = [const { Vec::new() }; 3];
         for chain in view.state.committee().node_ids().filter(|&it| !view.state.has_every_batch(it))
         {
             let stored_height = view.state.get_chain(chain).stored_height();
             let claims = peers.iter().map(|&peer| (chain, peer, get_claim(chain, peer, view)));
             for claim @ (_, peer, _) in claims.filter(|claim| claim.2 > stored_height) {
-                let (is_link, is_local) = (links.contains(&peer), overlay.topology.is_local(peer));
-                let is_timely =
-                    is_link && (peer != chain || view.peers[peer].load == NodeLoad::Normal);
-                let index = match is_timely {
-                    // A gap is usually the whole region's, and a few copies across regions repair it.
-                    true if is_local || overlay.is_first_repairer(chain) => 0,
-                    // A starved signer's ack overtakes its batches, and each request would delay them more.
-                    false if peer == chain && !is_local => 2,
-                    _ => 1,
-                };
-                samples[index].push(claim);
+                let delay = compute_extra_delay(chain, peer, overlay, links, view);
+                self.samples.entry(view.now + delay).or_default().push(claim);
             }
-        }
-        for (queue, sample) in self.samples.iter_mut().zip(samples) {
-            queue.extend((!sample.is_empty()).then_some((view.now, sample)));
         }
     }
 
@@ -105,18 +115,15 @@ impl Offers {
         let delay = view.timing.repair_delay
             + view.peers.input_delay()
             + MAX_ROUND_TRIP * u32::from(view.peers.is_congested());
-        for (samples, delay) in self.samples.iter_mut().zip([
-            delay,
-            delay + MAX_ROUND_TRIP,
-            delay + view.timing.max_live_lag,
-        ]) {
-            // No push is on its way to a node that is behind.
-            let delay = delay * u32::from(!is_behind);
-            while let Some((_, sample)) = samples.pop_front_if(|it| view.now >= it.0 + delay) {
-                for (chain, peer, height) in sample {
-                    if height > view.state.get_chain(chain).stored_height() {
-                        self.chains.entry(chain).or_default().claims.insert(peer, height);
-                    }
+        // No push is on its way to a node that is behind.
+        while let Some(sample) = self.samples.first_entry()
+            && (is_behind || view.now >= *sample.key() + delay)
+        {
+            for (chain, peer, height) in sample.remove() {
+                if height > view.state.get_chain(chain).stored_height() {
+                    let claim =
+                        self.chains.entry(chain).or_default().claims.entry(peer).or_default();
+                    *claim = height.max(*claim);
                 }
             }
         }

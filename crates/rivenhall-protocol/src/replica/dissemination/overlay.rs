@@ -72,6 +72,10 @@ impl Overlay {
         self.neighbors.iter().chain(&self.partners).copied()
     }
 
+    pub(super) fn is_link(&self, peer: NodeId) -> bool {
+        self.list_links().any(|link| link == peer)
+    }
+
     /// Whether all other nodes of this region are neighbors.
     pub(super) fn is_full_mesh(&self) -> bool {
         let region_index = self.topology.get_location(self.topology.own_node).0;
@@ -101,14 +105,17 @@ impl Overlay {
         self.list_exits(feed).next().unwrap_or(feed.signer)
     }
 
-    /// The feeds of batches that have the same first exit as `feed`.
-    pub(super) fn list_feeds_of_path(&self, feed: Feed) -> impl Iterator<Item = Feed> {
+    /// The feeds that take the path of `feed`: itself for acks, and otherwise the batches with its first exit.
+    pub(super) fn list_feeds_of_path(&self, feed: Feed) -> Vec<Feed> {
+        if feed.lane == Lane::Acks {
+            return vec![feed];
+        }
         let exit = self.get_first_exit(feed);
         // The graph is symmetric, so these are the nodes that have it as an exit.
         let signers = self.list_exits(Feed { signer: exit, lane: Lane::SmallBatches });
         let feeds = signers
             .flat_map(|signer| Lane::list_batch_lanes().map(move |lane| Feed { signer, lane }));
-        feeds.filter(move |&it| self.get_first_exit(it) == exit)
+        feeds.filter(move |&it| self.get_first_exit(it) == exit).collect()
     }
 
     /// Whether this node is the partner of the first exit of `feed`.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use super::links::{Credit, Links};
 use super::overlay::Overlay;
+use super::subscriptions::is_served;
 use crate::replica::outbox::Outbox;
 use crate::replica::view::View;
 use crate::types::ack::VerifiedAck;
@@ -132,11 +133,11 @@ impl Pusher {
         links: &mut Links,
         view: View,
     ) {
+        if !is_served(feed, view.state.node(), links.get_own_load()) {
+            return;
+        }
         for &(_, peer) in self.subscribers.range((feed, NodeId(0))..=(feed, NodeId(u16::MAX))) {
-            if !receivers.pushed.contains(&peer)
-                && (feed.lane == Lane::Acks || links.get_own_load() == NodeLoad::Normal)
-                && links.can_push(peer, view)
-            {
+            if !receivers.pushed.contains(&peer) && links.can_push(peer, view) {
                 receivers.announced.retain(|&it| it != peer);
                 receivers.pushed.push(peer);
             }

@@ -1,35 +1,48 @@
 //! R6: a feed whose path drops it is pushed by the peer that has repaired it, until the path works.
 //!
 //! Without this, every batch of a liar's path would wait for a timeout and a round trip. A feed has
-//! at most one subscription, and a congested node has none, so they cannot feed an overload.
+//! at most one subscription, and an overloaded node has none, so they cannot feed an overload.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::links::Links;
 use super::overlay::Overlay;
-use super::pusher::Item;
+use crate::replica::timing::MAX_ROUND_TRIP;
 use crate::replica::view::View;
 use crate::types::ids::NodeId;
-use crate::wire::link::{Feed, Lane};
+use crate::wire::link::{Feed, Lane, NodeLoad};
 
-/// This many consecutive items that come in time from another peer end a subscription.
-const MAX_DUPLICATE_COUNT: usize = 3;
 /// A path that fails this soon after the end of a subscription has not recovered.
 const RELAPSE_TIMEOUT: Duration = Duration::from_secs(2);
-/// The copies that are on their way at the start of a subscription do not show that its path works.
-/// It applies only without relays: beside a slow relay it raised the p99 (`journal/dissemination.md`).
-const MIN_HOLD_DURATION: Duration = Duration::from_millis(500);
 const MAX_HOLD_DURATION: Duration = Duration::from_secs(30);
 
 /// The first exit of some feeds, and whether they carry acks.
 type Path = (NodeId, bool);
 
+/// Whether `node` pushes `feed` to subscribers while it has `load`. Nobody else may have its own batches.
+pub(super) fn is_served(feed: Feed, node: NodeId, load: NodeLoad) -> bool {
+    load == NodeLoad::Normal || feed.lane == Lane::Acks || feed.signer == node
+}
+
 #[derive(Clone, Debug, Default)]
 struct Fault {
-    /// When duplicates last ended a subscription, unless the path has failed since.
+    /// When a subscription last ended as unneeded, unless the path has failed since.
     ended_at: Option<Duration>,
     hold_duration: Duration,
+}
+
+impl Fault {
+    /// Returns how long the next subscriptions last at least. So a liar that forwards only while it is
+    /// bypassed causes ever fewer repairs.
+    fn handle_failure(&mut self, now: Duration) -> Duration {
+        if let Some(ended_at) = self.ended_at.take() {
+            self.hold_duration = (4 * self.hold_duration)
+                .clamp(RELAPSE_TIMEOUT / 2, MAX_HOLD_DURATION)
+                * u32::from(now < ended_at + RELAPSE_TIMEOUT);
+        }
+        self.hold_duration
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -38,11 +51,11 @@ struct Subscription {
     path: Path,
     /// Until its pushes can have started, repairs continue.
     established_at: Duration,
-    /// Duplicates do not end it before this time.
-    held_until: Duration,
-    /// The number and time of each item of the last repair delay that has arrived once.
+    /// From then on, an item that another peer brings in time ends it. That is a round trip after it was
+    /// last needed, because repairs and ended subscriptions, also a neighbor's, bring copies for that long.
+    needed_until: Duration,
+    /// The number and time of each recent item that only this subscription has brought.
     single_items: VecDeque<(u64, Duration)>,
-    duplicate_count: usize,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -65,8 +78,9 @@ impl Subscriptions {
         self.feeds.get(&feed).is_some_and(|it| requested_at < it.established_at)
     }
 
-    /// Takes the repair of `feed` by `peer`, and replaces its subscription.
-    pub(super) fn handle_repair(
+    /// Moves `feed` to `peer`, and subscribes to the other feeds of its path. Otherwise each rarely used
+    /// stripe would cost a timeout, long after the fault has started.
+    pub(super) fn subscribe_path(
         &mut self,
         peer: NodeId,
         feed: Feed,
@@ -75,83 +89,50 @@ impl Subscriptions {
         view: View,
     ) {
         let path = (overlay.get_first_exit(feed), feed.lane == Lane::Acks);
-        // A liar that forwards only while it is bypassed causes ever fewer repairs.
-        let fault = self.faults.entry(path).or_default();
-        if let Some(ended_at) = fault.ended_at.take() {
-            fault.hold_duration = (4 * fault.hold_duration)
-                .clamp(RELAPSE_TIMEOUT / 2, MAX_HOLD_DURATION)
-                * u32::from(view.now < ended_at + RELAPSE_TIMEOUT);
-        }
-        let min_duration = MIN_HOLD_DURATION * u32::from(!overlay.topology.has_relays());
-        let held_until = view.now + fault.hold_duration.max(min_duration);
-        self.subscribe_feed(peer, feed, (path, held_until), links, view);
-        if feed.lane == Lane::Acks {
-            return;
-        }
-        // Otherwise each rarely used stripe would cost a timeout, long after the fault has started.
-        for other in overlay.list_feeds_of_path(feed) {
-            // Inside its region, only a signer has what its exit drops.
-            let is_local = peer == feed.signer && overlay.topology.is_local(peer);
-            let peer = if is_local { other.signer } else { peer };
-            if !self.feeds.contains_key(&other)
-                && peer != view.state.node()
-                && view.peers[peer].is_connected
-            {
-                self.subscribe_feed(peer, other, (path, held_until), links, view);
-            }
-        }
-    }
-
-    fn subscribe_feed(
-        &mut self,
-        peer: NodeId,
-        feed: Feed,
-        (path, held_until): (Path, Duration),
-        links: &mut Links,
-        view: View,
-    ) {
+        let held_until = view.now + self.faults.entry(path).or_default().handle_failure(view.now);
+        // Inside its region, only a signer has what its exit drops.
+        let is_local_signer = peer == feed.signer && overlay.topology.is_local(peer);
         self.cancel_subscription(feed, links, view);
-        let delay = view.peers.get_bounded_round_trip(peer) + view.timing.stall_timeout;
-        let (established_at, single_items) = (view.now + delay, VecDeque::new());
-        self.feeds.insert(
-            feed,
-            Subscription {
-                peer,
-                path,
-                established_at,
-                held_until,
-                single_items,
-                duplicate_count: 0,
-            },
-        );
-        links.schedule_tick(peer, view).subscriptions.insert(feed, true);
+        for feed in overlay.list_feeds_of_path(feed) {
+            let peer = if is_local_signer { feed.signer } else { peer };
+            if self.feeds.contains_key(&feed) || !view.peers[peer].is_connected {
+                continue;
+            }
+            let established_at =
+                view.now + view.peers.get_bounded_round_trip(peer) + view.timing.stall_timeout;
+            let needed_until = held_until.max(established_at + MAX_ROUND_TRIP);
+            let single_items = VecDeque::new();
+            self.feeds.insert(
+                feed,
+                Subscription { peer, path, established_at, needed_until, single_items },
+            );
+            links.schedule_tick(peer, view).subscriptions.insert(feed, true);
+        }
     }
 
-    /// Takes every item that this node has not pulled after a claim.
+    /// Takes the item of `feed` with `number`, unless this node has pulled it after a claim.
     pub(super) fn handle_item(
         &mut self,
-        (item, peer, is_new): (Item, NodeId, bool),
+        (feed, number, peer, is_new): (Feed, u64, NodeId, bool),
         links: &mut Links,
         view: View,
     ) {
-        let (feed, number) = (item.get_feed(), item.get_number());
         let Some(subscription) = self.feeds.get_mut(&feed) else { return };
         let items = &mut subscription.single_items;
-        // A second copy that is later than a repair would be is no substitute.
-        while items.pop_front_if(|it| view.now > it.1 + view.timing.repair_delay).is_some() {
-            subscription.duplicate_count = 0;
+        // A second copy that is later than a repair would be is no substitute, unless it lengthens a queue.
+        let timeout = match view.peers.is_congested() {
+            true => view.timing.max_live_lag,
+            false => view.timing.repair_delay,
+        };
+        while items.pop_front_if(|it| view.now > it.1 + timeout).is_some() {
+            subscription.needed_until = subscription.needed_until.max(view.now + MAX_ROUND_TRIP);
         }
-        if is_new && peer != subscription.peer {
-            subscription.duplicate_count += 1;
-        } else if is_new {
-            items.push_back((number, view.now));
-        } else if let Some(index) = items.iter().position(|it| it.0 == number) {
-            items.drain(..=index);
-            subscription.duplicate_count += 1;
+        if is_new && peer == subscription.peer {
+            return items.push_back((number, view.now));
         }
-        if subscription.duplicate_count >= MAX_DUPLICATE_COUNT
-            && view.now >= subscription.held_until
-        {
+        let index = items.iter().position(|it| it.0 == number);
+        index.inspect(|&index| drop(items.drain(..=index)));
+        if (is_new || index.is_some()) && view.now >= subscription.needed_until {
             self.faults.entry(subscription.path).or_default().ended_at = Some(view.now);
             self.cancel_subscription(feed, links, view);
         }
