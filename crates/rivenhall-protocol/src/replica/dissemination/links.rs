@@ -23,6 +23,9 @@ const MAX_UNCONFIRMED_COUNT: usize = 64;
 /// a connection, which a substitute would have to repeat.
 const MAX_QUEUED_TIMEOUTS: u32 = 2;
 
+/// On a link with a write interval.
+const WRITES_PER_SEQUENCE: u32 = 8;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Credit {
     None,
@@ -257,8 +260,10 @@ impl Links {
         let mut write = std::mem::take(&mut link.write);
         let sequence = std::mem::take(&mut link.needs_sequence).then(|| {
             self.last_sequence += 1;
+            // A congested end relays little, and each frame takes CPU time that it lacks.
+            let interval = WRITES_PER_SEQUENCE * link.write_interval.max(self.write_interval);
             link.next_sequence_at =
-                now + timing.get_echo_delay().max(link.write_interval).max(self.write_interval);
+                now + interval.min(timing.lagging_ack_interval).max(timing.get_echo_delay());
             if link.unconfirmed.len() < MAX_UNCONFIRMED_COUNT {
                 link.unconfirmed.push_back((self.last_sequence, now));
             }

@@ -478,14 +478,22 @@ impl Disseminator {
     fn announce_acks(&mut self, view: View) {
         let (committee, own_node) = (view.state.committee(), view.state.node());
         let get_version = |signer| Some((signer, view.tally.get_newest_version(signer)?));
-        let is_rotating = self.links.get_own_load() == NodeLoad::Normal
-            || self.round_index.is_multiple_of(ROUNDS_PER_ROTATION);
-        let count = committee.period_factor() as usize * usize::from(is_rotating);
+        // A congested node sends these, and gets its partners', less often.
+        let is_due =
+            |load| load == NodeLoad::Normal || self.round_index.is_multiple_of(ROUNDS_PER_ROTATION);
+        if !is_due(self.links.get_own_load()) {
+            return;
+        }
+        let count = committee.period_factor() as usize;
         let offsets = self.rotation_offset..self.rotation_offset + count;
         self.rotation_offset = offsets.end % committee.size();
         let rotating =
             offsets.map(|it| NodeId(((own_node.index() + it) % committee.size()) as u16));
-        let partners = self.overlay.partners.iter().filter(|_| self.overlay.topology.has_relays());
+        let partners = self
+            .overlay
+            .partners
+            .iter()
+            .filter(|&&it| self.overlay.topology.has_relays() && is_due(view.peers[it].load));
         for peer in rotating.chain(partners.copied()).filter(|&peer| view.peers[peer].is_connected)
         {
             let deadline =
