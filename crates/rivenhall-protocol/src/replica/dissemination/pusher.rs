@@ -92,6 +92,15 @@ fn select_relay(
     second.filter(|&node| !is_congested(node)).or(Some(first))
 }
 
+/// Whether a signer with `load` pushes `feed` to one exit, instead of to all its links.
+fn is_sent_to_exit(feed: Feed, load: NodeLoad) -> bool {
+    match feed.lane {
+        Lane::Acks => false,
+        Lane::SmallBatches => load != NodeLoad::Normal,
+        Lane::Stripe(_) => true,
+    }
+}
+
 /// A batch in a queue is requested from other neighbors too, and then arrives twice. So if either
 /// end has a queue, the neighbor pulls it, once and in causal order.
 fn can_push_locally(feed: Feed, peer: NodeId, links: &mut Links, view: View) -> bool {
@@ -154,11 +163,11 @@ impl Pusher {
         outbox: &mut Outbox,
     ) {
         let (feed, mut receivers) = (item.get_feed(), Receivers::default());
-        let is_striped = matches!(feed.lane, Lane::Stripe(_)) && overlay.topology.has_relays();
+        let has_exit = overlay.topology.has_relays() && is_sent_to_exit(feed, links.get_own_load());
         // A congested signer's own output delays its echoes, and as the exit it would send 14 times as much.
         let is_normal = links.get_own_load() == NodeLoad::Normal;
         let mut exits =
-            overlay.list_exits(feed).filter(|&it| is_striped && (is_normal || it != feed.signer));
+            overlay.list_exits(feed).filter(|&it| has_exit && (is_normal || it != feed.signer));
         let exit = select_relay(exits.clone(), links, view)
             .or_else(|| exits.find(|&it| links.can_push(it, view)));
         if let Some(exit) = exit.filter(|&exit| exit != feed.signer) {
@@ -170,9 +179,9 @@ impl Pusher {
             }
         } else {
             receivers.add_entries(overlay, links, view);
-            // A neighbor that is pushed a stripe by its signer takes itself for the exit.
+            // A neighbor that is pushed such a batch by its signer takes itself for the exit.
             for &peer in &overlay.neighbors {
-                receivers.add_peer(peer, !is_striped && links.can_push(peer, view), view);
+                receivers.add_peer(peer, !has_exit && links.can_push(peer, view), view);
             }
         }
         self.add_subscribers(feed, &mut receivers, links, view);
@@ -206,7 +215,7 @@ impl Pusher {
     ) {
         let (feed, mut receivers) = (item.get_feed(), Receivers::default());
         let (own_node, is_local) = (view.state.node(), overlay.topology.is_local(feed.signer));
-        let is_exit = matches!(feed.lane, Lane::Stripe(_))
+        let is_exit = is_sent_to_exit(feed, view.peers[source].load)
             && (is_unrequested && source == feed.signer)
             && overlay.is_announcing(source);
         // Acks are small, so they take two paths.
