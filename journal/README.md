@@ -104,6 +104,7 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [monitoring](monitoring.md) | One sample a second; lag in seconds; what counts towards the slack |
 | [current-node](current-node.md) | A timed check against the peers' claims, in which silent peers count as ahead |
 | [lying-links](lying-links.md) | One repair covers all feeds of a path; what liars on links still cost |
+| [starved-beside-liars](starved-beside-liars.md) | Where the time went beside liars and loss on 64 machines; subscriptions that survive congestion |
 | [paths-and-parity](paths-and-parity.md) | One path across regions, with parity under loss; a second path is a setting |
 | [control-traffic](control-traffic.md) | Probes replace the keepalive, lag travels in acks, and late reports are pulled |
 | [client-waits](client-waits.md) | Each node gets a share of a timeout, and a partial output line is removed |

@@ -32,7 +32,7 @@ because a hot sender would then depend on one connection.
 |---|---|
 | A path that is first used long after the onset | One repair, of 300 to 500 ms |
 | Liars that keep changing their credit | The p99 of a second varies between 320 and 930 ms |
-| Liars on all links of a node | 660 ms at 13 nodes. At 64 that node stays about 2 s behind, and the p99 [is now 2.2 s everywhere](paths-and-parity.md#after-the-corrections). |
+| Liars on all links of a node | 660 ms at 13 nodes. At 64 that node stays about 2 s behind, and [delays no other](starved-beside-liars.md). |
 | 21 dropping liars and 0.1% loss, at 64 nodes | Single nodes still stall for up to 2 s. The cause is not established. |
 | A region returns beside 13 dropping liars | Its last node needs 8 s after 5 s of absence, and up to 36 times the payload crosses regions meanwhile. Each of its nodes fetches its own backlog. |
 

@@ -75,5 +75,5 @@ The same cells on 843448c2, which subscribes more sparingly, stripes from 64 KiB
 
 **The second path has lost nearly all of its gain,** and one run on 64 machines showed none, because a starved sender set the p99 there. The setting is deleted, and [a patch](../experiments/second-path.patch) restores it.
 
-**The last row is a regression, and is open.** It was 431 ms in the last second. The lag stays at about 2.2 s at every node, and 201 messages were incomplete 2 s after the load.
+**The last row was a regression, [since fixed](starved-beside-liars.md).** It was 431 ms in the last second. The lag stays at about 2.2 s at every node, and 201 messages were incomplete 2 s after the load.
 My guess, which I have not traced, is that these are the eclipsed node's own messages: it lags, so it now leaves their distribution to its lying links.

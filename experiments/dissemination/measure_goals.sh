@@ -18,6 +18,8 @@ silent-loss 7 --silent-count 21 --loss-percent 0.1
 dropping 7 --dropping-count 21
 dropping-loss 7 --dropping-count 21 --loss-percent 0.1
 withholding 7 --withholding-count 21
+abstaining 7 --abstaining-count 21
+abstaining-starved 12 --abstaining-count 21 --slow-count 4 --slow-cores 1.3 --pause-rate 1 --fault-start 0 --fault-seconds 100
 eclipse 7 --dropping-count 21 --eclipsed-node 20
 region-down 17 --dropping-count 13 --loss-percent 0.05 --slow-region 4 --slow-cores 0 --fault-seconds 5
 jump 4 --ramp-seconds 0.001

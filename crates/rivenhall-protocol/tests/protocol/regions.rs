@@ -113,7 +113,7 @@ fn r6_silent_relay_is_skipped_until_it_has_caught_up() {
         let mut load = Load::new(STRIPED_BYTES);
         let is_dropped =
             |link: Link, _: &PeerMessage| link.0 == silent_node || link.1 == silent_node;
-        // Each of the 8 stripes needs 3 duplicates to end the subscription that has bridged the failure.
+        // The subscriptions that have bridged the failure end only after 400 ms of duplicates.
         load.publish_batches(40, is_dropped);
         let during_outage = load.publish_batches(8, is_dropped);
         load.assert_delivered_without_repair(&during_outage, &other_nodes);

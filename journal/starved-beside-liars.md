@@ -1,0 +1,78 @@
+# Starved machines beside liars
+
+## Problem
+
+On the [fifth set of machines](reference-runs.md), the p99 was 30 s beside 21 liars, 2.3 s at 0.1% loss and 2 s after a jump from idle. The simulator had
+410, 380 and 560 ms. Nodes log the stages of every 257th batch, and those traces say where the time went.
+
+| Run | Batches | Stored at the median node, p50 | Delivered there | What set the p99 |
+|---|---|---|---|---|
+| 0.1% and 1% loss | 516 | About 130 ms | None took over 600 ms | Messages that waited before their batch was signed |
+| A jump from idle | | 100 to 250 ms | 280 to 610 ms | The same. The p99 stayed at 0.9 to 2.9 s for 12 s, and the receipt's p50 fell from 715 to 500 ms in 4 s |
+| 21 liars | 131 | 167 ms | 2,196 ms | Three starved honest nodes, which every quorum needs |
+
+- **Loss was not the cause in the run with loss.** Parity hid it. One node lagged by 3 to 4 s on a machine that lost 2.2 cores, and signed only 23 batches a second. Its
+  publishers have about 1% of the load, which fits a p50 of 400 ms beside a p99 of 2.2 s. No trace shows them directly. I had guessed TCP's timeouts.
+- **Beside liars, the slowest machine is the limit.** Nodes 16, 32 and 38 stored batches 2 to 12 s late, and the first two lost 1.6 to 2.5 cores. The null broadcast's last
+  node had 3.7 s on those machines, so no protocol reaches 750 ms there.
+- **The rest was ours.** Batches of congested senders took 0.6 to 2.5 s to reach the median node, against 150 ms for other senders.
+
+## In the simulator
+
+Its liars had either acked or published nothing, and were never combined with starved machines. The new case is
+`scale_collapse --nodes 64 --skew 1 --seconds 12 --abstaining-count 21 --slow-count 4 --slow-cores 1.3 --pause-rate 1 --fault-start 0 --fault-seconds 100`, or at half of
+that size with 1.1 cores. At 32 nodes, seeds 2 and 4 stayed at 2 s for good. I printed the path of every late batch, and the state of the subscription at every repair.
+
+1. **A congested signer's batches had no way out.** It hands them to a neighbor, which may be a liar, and it served no subscription. Other regions waited 1.5 s for its claims. This was also the
+   [regression](paths-and-parity.md#after-the-corrections) with liars on all links of one node.
+2. **A congested node cancelled its subscriptions.** Where all honest nodes of a region were congested, every batch of a liar's path took a repair: 10,940 in 10 s.
+3. **Subscriptions ended each other.** Three copies from a neighbor ended one, although they came from that neighbor's repairs, or from a subscription that it had just ended.
+
+Cells are the mean of each second's p99 at the 90th percentile node, in ms, from the fourth second on. Each row adds to the one before, and is one run at 32 nodes.
+
+| Change | Seed 1 | Seed 2 | Liars on all links of a node, last second |
+|---|---|---|---|
+| Before | 616 to 848 by second | | 2,190 |
+| A signer serves its own feeds under any load | 722 | 2,019 | 399 |
+| A subscription ends once it has been unneeded for 400 ms | 671 | 1,661 | |
+| A node that alone is congested keeps its subscriptions | | 1,067 | |
+| A signer's claims wait by its write interval, instead of 1.5 s | | 927 | |
+| Late second copies end a congested node's subscription | | 802 | |
+
+| 64 nodes, seeds 1 to 4 | 90th percentile node | Last node | Bytes across regions |
+|---|---|---|---|
+| Before | 867; 800; 745; 942 | 1,240; 909; 818; 1,163 | 6.6 to 7.9 |
+| The first four changes | 738; 700; 677; 892 | 794; 767; 748; 973 | 7.7 to 8.7 |
+
+The runs are chaotic: a change without any effect on the cause moves a cell by 10%.
+
+**The rule of 400 ms replaces two.** Three duplicates had ended a subscription, except in its first 500 ms without relays. That exception was the third cause, in the only
+topology where a test had shown it. With pauses and no liars, two seeds had 506 and 496 ms with the rule, against 546 and 517 with three duplicates, and a third had 553 against 502.
+
+## What failed
+
+The burst is `--nodes 32 --seconds 12 --fault-start 1 --fault-seconds 4 --burst-factor 2 --cores 1.9 --spread 0.33`. Its p99 was 612 ms in the 11th second before, and is 569.
+
+| Variant | Result |
+|---|---|
+| Congestion never ends a subscription | The burst: 1,471 ms, and 1,211 with the rule for late copies. So subscriptions still end when over a third of a node's links are congested too. |
+| Only a queue of 400 ms ends them | The burst: 1,915 ms |
+| A congested node serves all subscriptions | The burst: 2,257 ms. Beside liars, 982 against 1,067 ms with one seed, and 1,991 against 1,386 with another |
+| Only pushes over the feed's path end a subscription early, and pulls after 400 ms | 731 against 671 ms, with more code |
+| A node that is congested again within 5 s stays so for four times as long | No difference in 16 s |
+| A peer with an unanswered request is asked last | A returning region peaked at 8.7 s instead of 7.9 |
+
+## Slack for a starved node
+
+In `starved_node_gives_up_relaying_before_it_falls_behind`, a node has 15% more CPU than receiving takes, and the limit is 227 ms. The changes above redrew that test, and it failed.
+The node was about 94% busy by the model's costs, so its queue set the p99. Cells are the mean of three seconds with three seeds; without the CPU limit it is 195 ms.
+
+| Change | p99 in ms |
+|---|---|
+| None | 238 |
+| Echoes are requested at every eighth write of a congested link | 237 |
+| Its partners also announce their acks only in every eighth round | 224 |
+| A congested signer hands its small batches to an exit too | **210** |
+
+Half the least write interval, a shorter tick and a faster decay of the interval each changed it by under 5 ms. At 64 nodes, the last change saves a congested node
+13 of 14 copies of its own chain. Beside liars its exit may be one of them: seed 2 went from 802 to 1,055 ms, and a run with slower machines from 735 to 767.
