@@ -162,7 +162,10 @@ impl Links {
         let credit = match peers[peer].load {
             NodeLoad::Behind => Credit::None,
             _ if now < progressed_at + timeout => Credit::Relay,
-            _ if now < sent_at + timing.max_live_lag => Credit::Receive,
+            // A full link to this node does not keep the peer from receiving.
+            _ if now < sent_at + timing.max_live_lag + peers.get_queue_delay(peer) => {
+                Credit::Receive
+            }
             _ => Credit::None,
         };
         if now >= link.next_sequence_at && !std::mem::replace(&mut link.needs_sequence, true) {

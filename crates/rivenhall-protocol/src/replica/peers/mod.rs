@@ -139,6 +139,11 @@ impl Peers {
         now.saturating_sub(sent_at.max(self[peer].drained_at))
     }
 
+    /// How long the latest frame of `peer` has waited in queues.
+    pub(super) fn get_queue_delay(&self, peer: NodeId) -> Duration {
+        self.input_delay_meter.get_delay(peer)
+    }
+
     pub(super) fn handle_queue_delay(&mut self, peer: NodeId, delay: Duration) {
         self.input_delay_meter.set_delay(peer, delay);
     }
@@ -149,7 +154,7 @@ impl Peers {
 
     pub(super) fn handle_message(&mut self, now: Duration, peer: NodeId) {
         self[peer].health.last_received_at = now;
-        if self.input_delay_meter.get_delay(peer) < MAX_JITTER {
+        if self.get_queue_delay(peer) < MAX_JITTER {
             self[peer].drained_at = now;
         }
     }
