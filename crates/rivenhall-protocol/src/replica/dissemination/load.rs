@@ -11,6 +11,8 @@ use crate::wire::link::NodeLoad;
 const CONGESTION_HOLD_DURATION: Duration = Duration::from_secs(5);
 /// A congested node asks for at least a round, or this. At 1,000 nodes, rounds would add 7 s to a pull.
 const MAX_BASE_WRITE_INTERVAL: Duration = Duration::from_millis(60);
+/// Each return to relaying costs a starved node a queue, and its region two changes of paths.
+const RELAPSE_HOLD_DURATION: Duration = Duration::from_secs(30);
 const WRITE_INTERVAL_HALF_LIFE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, Default)]
@@ -19,6 +21,7 @@ pub(super) struct LoadTracker {
     /// What this node asks of its peers. In a longer write, more acks replace earlier ones.
     pub(super) write_interval: Duration,
     congested_until: Duration,
+    hold_duration: Duration,
     overloaded_until: Duration,
     updated_at: Duration,
 }
@@ -44,7 +47,13 @@ impl LoadTracker {
             self.overloaded_until = now + timing.max_live_lag;
         }
         if peers.is_congested() || backlog.is_behind {
-            self.congested_until = now + CONGESTION_HOLD_DURATION;
+            if now >= self.congested_until {
+                let is_relapse = !self.hold_duration.is_zero()
+                    && now < self.congested_until + CONGESTION_HOLD_DURATION;
+                self.hold_duration =
+                    if is_relapse { RELAPSE_HOLD_DURATION } else { CONGESTION_HOLD_DURATION };
+            }
+            self.congested_until = now + self.hold_duration;
         }
         // A pull takes up to three intervals per hop, so a larger part of the lag would add to itself.
         let (load, interval) = if backlog.is_behind {
