@@ -25,7 +25,7 @@ that size with 1.1 cores. At 32 nodes, seeds 2 and 4 stayed at 2 s for good. I p
 
 1. **A congested signer's batches had no way out.** It hands them to a neighbor, which may be a liar, and it served no subscription. Other regions waited 1.5 s for its claims. This was also the
    [regression](paths-and-parity.md#after-the-corrections) with liars on all links of one node.
-2. **A congested node cancelled its subscriptions.** Where all honest nodes of a region were congested, every batch of a liar's path took a repair: 10,940 in 10 s.
+2. **A congested node cancelled its subscriptions.** Where all honest nodes of a region were congested, every batch of a liar's path took a repair: 10,940 in 8 s.
 3. **Subscriptions ended each other.** Three copies from a neighbor ended one, although they came from that neighbor's repairs, or from a subscription that it had just ended.
 
 Cells are the mean of each second's p99 at the 90th percentile node, in ms, from the fourth second on. Each row adds to the one before, and is one run at 32 nodes.

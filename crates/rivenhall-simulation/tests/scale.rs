@@ -45,6 +45,25 @@ fn backlog_drains_after_nodes_are_starved_paused_or_overloaded() {
     }
 }
 
+/// Every quorum needs the starved region. Without subscriptions, its repairs kept the p99 at 1.5 s.
+#[test]
+fn region_of_congested_nodes_bypasses_liars() {
+    let report = simulate(
+        "--nodes 16 --rate 10000 --seconds 6 --abstaining-count 5 --slow-region 2 --slow-cores 0.27 \
+         --fault-start 0 --fault-seconds 9",
+    );
+    assert!(report.samples[3..6].iter().all(|it| it.p99_ms[3] < 1100), "{report}");
+}
+
+/// That node falls behind, and only subscriptions carry its chain. Without them, the p99 was 2.2 s.
+#[test]
+fn node_with_liars_on_all_links_does_not_delay_its_messages_at_other_nodes() {
+    let report = simulate(
+        "--nodes 32 --rate 10000 --seconds 4 --dropping-count 10 --eclipsed-node 20 --fault-start 0",
+    );
+    assert!(report.samples[2..4].iter().all(|it| it.p99_ms[3] < 750), "{report}");
+}
+
 #[derive(Clone, Copy)]
 enum Fault {
     Starvation,
