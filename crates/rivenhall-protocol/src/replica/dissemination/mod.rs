@@ -192,7 +192,10 @@ impl Disseminator {
                 self.responder.cache_batch(batch, LogIndex(0));
             }
             let arrival = match pull {
-                Some((Cause::Claim, requested_at)) => Arrival::Repair { requested_at },
+                // The holes of a busy chain soon count as a backlog.
+                Some((Cause::Claim | Cause::Backlog, requested_at)) => {
+                    Arrival::Repair { requested_at }
+                }
                 Some(_) => Arrival::Pull,
                 None => Arrival::Push,
             };
