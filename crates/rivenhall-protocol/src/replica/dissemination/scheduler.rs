@@ -97,9 +97,14 @@ impl Source {
         self.overdue.drain(..=index).next_back().map(|(_, request)| request)
     }
 
-    fn find_oldest_send_time(&self) -> Option<Duration> {
-        let overdue = self.overdue.iter().map(|(_, request)| request);
-        overdue.chain(self.requests.values()).map(|request| request.sent_at).min()
+    fn list_unanswered(&self) -> impl Iterator<Item = &Request> {
+        self.overdue.iter().map(|(_, request)| request).chain(self.requests.values())
+    }
+
+    /// R3: for how long a request has made no progress. Until it does, a silent peer takes no more of the budget.
+    fn get_stall_duration(&self, now: Duration) -> Duration {
+        let durations = self.list_unanswered().map(|it| now.saturating_sub(it.progressed_at));
+        durations.max().unwrap_or_default()
     }
 
     fn get_delay(&self, now: Duration) -> Duration {
@@ -209,7 +214,11 @@ impl Scheduler {
                 + load.mul_f64(MAX_LOAD_DELAY.div_duration_f64(load + MAX_LOAD_DELAY))
                 + MAX_LOAD_DELAY * u32::from(is_congested)
                 + REQUEST_TIMEOUT * u32::from(peers.is_silent(peer))
-                + source.get_delay(now);
+                + source.get_delay(now).max(
+                    source
+                        .get_stall_duration(now)
+                        .saturating_sub(peers.get_bounded_round_trip(peer) + peers.input_delay()),
+                );
             let is_preferred = peers.topology.is_local(peer)
                 && !is_congested
                 && delay < REQUEST_TIMEOUT / 2
@@ -382,7 +391,7 @@ impl Scheduler {
     /// R3: one of `f + 1` peers is honest, so liars alone extend no timeout.
     fn update_timeouts(&mut self, View { now, peers, state, .. }: View) {
         let list_times = |(peer, source): (NodeId, &Source)| {
-            let sent_at = source.find_oldest_send_time().unwrap_or(now);
+            let sent_at = source.list_unanswered().map(|it| it.sent_at).min().unwrap_or(now);
             let transit_time = peers.get_transit_time(peer, sent_at, now);
             [transit_time, transit_time.max(source.response_time)]
                 .map(|it| it * u32::from(peers[peer].is_connected))
