@@ -76,3 +76,27 @@ The node was about 94% busy by the model's costs, so its queue set the p99. Cell
 
 Half the least write interval, a shorter tick and a faster decay of the interval each changed it by under 5 ms. At 64 nodes, the last change saves a congested node
 13 of 14 copies of its own chain. Beside liars its exit may be one of them: seed 2 went from 802 to 1,055 ms, and a run with slower machines from 735 to 767.
+
+With that slack the node left congestion every 6 s, resumed relaying, and had a second of 348 to 499 ms each time, which failed `starved_node_stays_current…`. So the longer
+hold after a relapse, which had shown nothing above, is in after all. That test's worst second is now 221 ms against a limit of 266; it had been 238 to 273 over 16 seeds.
+
+## The test that needed the special case
+
+`node_with_a_tenth_of_the_needed_bandwidth_delays_no_other` took 657 ms against its limit of 655, as it had with every least hold of a subscription. The hold was not the cause. It only moved
+a spike of 800 ms into the measured period. The slow node's echoes waited in its own full link, so after 1.5 s it stopped pushing its batches, first to its neighbors, whose connections were the
+fullest. Other regions delivered those batches, and the neighbors' requests waited in the same link. Credit now also covers the queueing delay of the peer's connection, and the test takes **354 ms.**
+
+## A returning region
+
+`--nodes 32 --skew 1 --seconds 17 --dropping-count 6 --loss-percent 0.05 --slow-region 4 --slow-cores 0 --fault-seconds 5`. Two traces showed two faults:
+
+- **Liars held 45 of the 64 MiB that a returning node may request,** and got more requests until the first timed out after 3 s. The time since a peer's oldest request last made progress now counts as its delay.
+- **A failed stripe of a busy chain was never subscribed to.** After 0.5 s its holes counted as a backlog, whose requests were no repairs. In one run it stayed 800 ms late for good in a region that had not been away.
+
+| Seeds 1 and 2; p99 in ms at the last node | Highest | Messages of the 6th second after the return |
+|---|---|---|
+| Before these two | 9,875; 9,127 | 2,263; 2,091 |
+| A stalled request counts against its peer | 6,974; 7,819 | 1,119; 1,350 |
+| A backlog's repairs subscribe too | 6,881; 6,942 | 550; 1,049 |
+
+The second change is not always a gain. In a run without loss, the two honest nodes of a distant region subscribed to more than one connection carries, took themselves for congested, and had 2.9 s instead of 1.9.
