@@ -101,9 +101,25 @@ pub(crate) fn parse_node_time(text: &str) -> Result<NodeTime, String> {
     })
 }
 
+/// A blank command exits with status 0, which would commit lines that nothing has read.
+pub(crate) fn parse_shell_command(text: &str) -> Result<String, &'static str> {
+    if text.trim().is_empty() { Err("expected a shell command") } else { Ok(text.to_owned()) }
+}
+
 pub(crate) fn parse_timeout(text: &str) -> Result<Duration, &'static str> {
     humantime::parse_duration(&text.to_lowercase())
         .ok()
         .filter(|&timeout| timeout >= MIN_TIMEOUT)
         .ok_or("expected a duration of at least 1ms with a unit, such as 500ms, 30s or 5m")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::parse_shell_command;
+
+    #[test]
+    fn blank_shell_command_is_refused() {
+        assert!(["", " ", "\t\r\n"].into_iter().all(|text| parse_shell_command(text).is_err()));
+        assert_eq!(parse_shell_command(" cat ").as_deref(), Ok(" cat "));
+    }
 }

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use clap::builder::NonEmptyStringValueParser;
 use clap::{Args, ValueEnum};
 use futures::future::OptionFuture;
 use rivenhall_client::{
@@ -20,7 +19,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::subscribe_exec::CommandRunner;
-use crate::arguments::{ProfileArgument, parse_node_time, parse_timeout};
+use crate::arguments::{ProfileArgument, parse_node_time, parse_shell_command, parse_timeout};
 use crate::exit_status;
 use crate::output::JsonLineWriter;
 use crate::output_sync::OutputKind;
@@ -59,7 +58,7 @@ pub(crate) struct Arguments {
     since: Option<NodeTime>,
     /// Instead of printing lines, pass each group of them to this shell command's standard input.
     /// A group is committed once the command has exited with status 0; any other status is an error
-    #[arg(long = "exec", value_name = "COMMAND", value_parser = NonEmptyStringValueParser::new())]
+    #[arg(long = "exec", value_name = "COMMAND", value_parser = parse_shell_command)]
     command: Option<String>,
     /// Print only matching subjects: * matches one token, a final > one or more (repeatable)
     #[arg(long = "subject", value_name = "PATTERN")]
