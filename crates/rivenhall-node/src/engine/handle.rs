@@ -8,8 +8,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rivenhall_protocol::{
     Ballot, Committee, DisseminationStatus, Endorsement, EndorsementRequest, Evidence,
-    GovernanceReport, MemberDiagnosis, NodeId, ProducerName, ProducerProgress, RefusalReason,
-    Replica, SessionEvent, SessionId, Signed, Staleness, Status, Submission,
+    GovernanceReport, MemberDiagnosis, NodeId, Phase, ProducerName, ProducerProgress,
+    RefusalReason, Replica, SessionEvent, SessionId, Signed, Staleness, Status, Submission,
 };
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::Instant;
@@ -49,7 +49,13 @@ pub(crate) enum Readiness {
 impl Readiness {
     pub(super) fn from_replica(replica: &Replica, clock_origin: Instant) -> Self {
         let freshness = replica.status_view().get_freshness();
-        match (replica.status_view().find_outage(), freshness.staleness) {
+        // M11: an observer never publishes, so it is ready once it serves subscribers.
+        let state = replica.durable_state();
+        let outage = replica.status_view().find_outage().filter(|reason| {
+            *reason != RefusalReason::Recovering(Phase::Learner)
+                || !state.committee().is_observer(state.node())
+        });
+        match (outage, freshness.staleness) {
             // Each cause precedes its effect: a full file system stalls the log, and a node with a
             // stalled log loses its peers.
             (Some(reason @ RefusalReason::DiskFull { .. }), _) => Self::Refusing(reason),

@@ -45,10 +45,10 @@ impl NodeService {
         TARGET_RESPONSE_BYTES + self.committee.max_limits().max_payload_bytes
     }
 
-    /// S2: until it is active, the node may lack what it delivered before it lost its disk.
+    /// S2: until it is active or a running learner, the node may lack what it delivered before it lost its disk.
     pub(super) async fn check_active_phase(&self) -> Result<(), Status> {
         match self.engine.get_status().await?.phase {
-            Phase::Active => Ok(()),
+            Phase::Active | Phase::Learner => Ok(()),
             phase => Err(Status::unavailable(phase.to_string())),
         }
     }

@@ -338,13 +338,17 @@ async fn observer_serves_everything_holds_no_retention_and_is_never_promoted() {
         cp committee.toml regulator
         approve firm-0 firm-1 regulator
         ln -s regulator/node-4 node-4
-        rivenhall client issue --dir regulator audit --admin --subscribe '>'
+        rivenhall client issue --dir regulator audit --admin --subscribe '>' --publish '>'
         run_block_3
         OBSERVER=regulator/client-audit/client.toml
         until rivenhall subscribe --profile $OBSERVER --count 1; do sleep; done
         rivenhall certificate get --profile $OBSERVER 0:1 > certificate.json
         rivenhall certificate verify --committee regulator/committee.toml certificate.json
         (! run_block_4) 2>&1
+        until curl --silent --fail http://$HTTP_ADDRESS/readyz; do sleep; done
+        rivenhall subscribe --profile $OBSERVER --since 1h --count 1
+        (! rivenhall certificate get --profile $OBSERVER 0:9) 2>&1
+        (! rivenhall publish --profile $OBSERVER --subject test --timeout 1s --lines <<< refused) 2>&1
 
         # The input exceeds the members' disks.
         systemctl stop rivenhall@4
@@ -360,6 +364,7 @@ async fn observer_serves_everything_holds_no_retention_and_is_never_promoted() {
         "add node 4 of regulator as an observer",
         "certified message 0:1",
         "can then never be promoted",
+        "has not delivered message 0:9",
         r#""payload":"latest""#,
         "Observers: 4",
     ];
