@@ -17,7 +17,7 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [causal-confirmation](causal-confirmation.md) | A batch is confirmed after its causal past, instead of after the whole log before it |
 | [early-showing](early-showing.md) | Subscribers see a batch at `f+2` reports, and a recovered node settles each chain |
 | [stalled-disk](stalled-disk.md) | Subscribers read from memory what `q` peers have reported, and a start waits for `q-1` replies |
-| [sending-before-sync](sending-before-sync.md) | A switch that lets own batches leave unsynced, for a reopened chain after each restart |
+| [sending-before-sync](sending-before-sync.md) | Own batches leave unsynced, for a reopened chain after each crash |
 | [sender-window](sender-window.md) | The window follows a minimum budget that the committee agrees on, and the share of the disk follows the traffic. |
 | [report-latency](report-latency.md) | Central nodes no longer wait longer, because their reports are now critical |
 | [membership](membership.md) | Epochs without an agreed cut; seals beside early showing, with [all searches](membership-searches.md) |

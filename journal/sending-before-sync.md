@@ -58,7 +58,7 @@ Without it, senders' own commits still took 1.2 to 1.6 s in the first pass, alth
 
 Receipts still wait for the sender's disk, and so does a batch that a peer has to pull from it. A sender still stops at 8 MiB of unsynced batches.
 
-## Why it is off
+## Why it was off
 
 - Each restart of a node that has published costs an announcement and an opening with `q` acks, at every node. That is quadratic in bytes, and cubic if all restart.
 - Each announcement makes the chain's reports ineligible (B10), and can leave a node that loses its disk then waiting for every peer (S7).
@@ -75,3 +75,30 @@ Before it becomes the default, an independent check must cover:
 - **A restart of all nodes** at 64 and 1,000, a reopening with `f` peers down, and how much more often S7 needs an operator.
 
 With the setting always on, an own batch would need no proof of its sync (S1), so the mark's sync and the second series of tail copies could go.
+
+## The independent check
+
+A model that had not written B12 went through that list. B12 is now the only behavior up to 256 nodes, and the setting is gone.
+
+| Item | Finding |
+|---|---|
+| Dependencies | A lost delivery keeps the batch from being acked, and the opening drops it. If a peer has acked it, that peer has the certificate. |
+| Epoch | An opening needs `q` reports of the signer's epoch. If the lost batch is certified in a later one, `q` nodes have entered that, so those do not exist. |
+| Expiry time, transfers, requests | The opening inherits its parent's expiry time, and the node decides on tokens only after delivering the opening. |
+| Claims | **A bug.** A liar could replay the unsynced header after the restart. With `f` false claims, its dependency was then a target that nobody could reach, and every node stayed stale for good. The claim also survived at a node for which the new ack was the first. Both orders now have a test. |
+| S1 | The record and the opening wait for a second instance, like every step of a recovery. |
+| S2 | An old disk with the record reopens its chain, which is safe whatever it has forgotten. One without it is revealed by a header as before. Only a peer that holds a newer header and no newer ack no longer reveals the first kind. |
+| Restarts in a row | The record follows only an open chain, so B12 has at most one undelivered opening. Tested with 48 restarts, a full window and a stopped peer. |
+| All nodes restart | Each stores `n` openings of `q` acks: by computation 2,752 signatures at 64 nodes, 44,000 at 256 and 667,000 at 1,000. Hence the limit of 256. Above it, a batch waits at least 29 ms for its interval anyway. |
+| S7 | A chain is exposed from its announcement until its opening is delivered, about two round trips. Not measured. |
+
+The abstract models need no change, because their writer may already lose or supersede any batch. The simulator now checks P4 when an unsynced batch leaves: before, it checked
+only batches that their signer had logged.
+
+Other changes:
+
+- **A planned stop** appends a record after which batches wait for their sync again. The next start then continues the incarnation.
+- **The limit of 8 MiB** of unsynced own batches was 0.4 s of the busiest sender, whose commits took 1.2 to 1.6 s. It is eight times that while a quorum proceeds without the node (B11).
+- An early batch was queued behind outputs that became durable in the same step, so its ack could overtake it. It now keeps its position.
+
+The proof of an own batch's sync (S1) stays, because the first batch, a stopping node and larger committees still rely on B1.

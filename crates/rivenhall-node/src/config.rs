@@ -205,8 +205,6 @@ pub struct ProtocolConfig {
     /// Per second.
     #[serde(with = "size_text")]
     pub guaranteed_rate: ByteSize,
-    /// See [`Settings::sends_before_sync`].
-    pub send_before_sync: bool,
     /// Receives from every signer directly, without regional relays. That saves up to two hops
     /// inside a region. It is off because it multiplies the bytes across regions by the size of a
     /// region; turn it on only if those are free and the load is low (`journal/regional-relays.md`).
@@ -230,7 +228,6 @@ impl Default for ProtocolConfig {
             batch_interval: None,
             ack_interval: None,
             unnamed_producer_lifetime: None,
-            send_before_sync: Settings::default().sends_before_sync,
             guaranteed_rate: ByteSize(Settings::default().guaranteed_bytes_per_second),
             receive_directly: false,
             disable_parity: false,
@@ -251,7 +248,6 @@ impl ProtocolConfig {
             ack_interval,
             unnamed_producer_lifetime,
             is_rejoining,
-            sends_before_sync: self.send_before_sync,
             guaranteed_bytes_per_second: self.guaranteed_rate.0,
             max_protocol_version: self.max_protocol_version,
             regions: if self.receive_directly { Vec::new() } else { regions },

@@ -217,9 +217,13 @@ impl Node {
         let is_without_quorum = |readiness: &Readiness| {
             matches!(readiness, Readiness::Refusing(RefusalReason::NoQuorum { .. }))
         };
+        let transfer = self.engine.drain_while(Replica::is_draining);
         tokio::select! {
-            _ = async { tokio::join!(self.supervisor.drain(), self.engine.transfer_tokens()) } => {}
-            _ = readiness.wait_for(is_without_quorum) => {}
+            _ = async { tokio::join!(self.supervisor.drain(), transfer) } => {}
+            _ = async {
+                _ = readiness.wait_for(is_without_quorum).await;
+                self.engine.drain_while(Replica::is_drain_unsynced).await
+            } => {}
             () = tokio::time::sleep(DRAIN_TIMEOUT) => {
                 tracing::warn!("stopping before all publishes have a receipt; clients retry them");
             }

@@ -23,6 +23,7 @@ const OBSERVED_COUNTERS: &[&str] = &[
     "B10: message shown before its confirmation",
     "B11: message shown from memory",
     "B12: batch sent before its sync",
+    "B12: planned stop of unsynced sending",
     "B12: start after unsynced sending",
     "S8: start without a message shown from memory",
     "S7: chain unsettled",

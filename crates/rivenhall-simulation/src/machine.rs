@@ -168,10 +168,6 @@ pub(crate) fn start_process(world: &mut World, index: usize) {
         Ok(has_archive) => has_archive,
         Err(error) => return handle_storage_error(world, index, &error),
     };
-    // B12: in a third of the runs with faults, most processes.
-    settings.sends_before_sync = settings.max_queued_bytes.is_multiple_of(3)
-        && !world.config.fault_duration.is_zero()
-        && !id.start_count.is_multiple_of(4);
     settings.is_rejoining = std::mem::take(&mut world.machines[index].is_rejoin_requested);
     if world.machines[index].is_faulty {
         // C2: only its peers' acks limit a liar.

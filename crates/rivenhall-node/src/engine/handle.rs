@@ -225,10 +225,13 @@ impl EngineHandle {
         }
     }
 
-    /// O3: transfers this node's tokens to a sibling, and waits until that is delivered.
-    pub(crate) async fn transfer_tokens(&self) -> Result<(), EngineStopped> {
+    /// Calls [`Replica::start_drain`], and waits while `is_pending` holds.
+    pub(crate) async fn drain_while(
+        &self,
+        is_pending: fn(&Replica) -> bool,
+    ) -> Result<(), EngineStopped> {
         self.requests.send(Request::Drain).await.map_err(|_| EngineStopped)?;
-        while self.inspect_replica(Replica::is_draining).await? {
+        while self.inspect_replica(is_pending).await? {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         Ok(())

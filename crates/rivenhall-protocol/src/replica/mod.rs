@@ -103,7 +103,6 @@ macro_rules! create_view {
 #[derive(Clone, Debug)]
 pub struct Replica {
     key: SigningKey,
-    sends_before_sync: bool,
     max_protocol_version: u32,
     state: DurableState,
     outbox: Outbox,
@@ -143,7 +142,6 @@ impl Replica {
         let pacer = Pacer::new(settings.clone(), committee.size()).with_phase_of(state.node());
         let mut replica = Self {
             key,
-            sends_before_sync: settings.sends_before_sync,
             max_protocol_version: settings.max_protocol_version,
             expiry_clock: ExpiryClock::new(settings.unnamed_producer_lifetime),
             snapshots: Snapshots::new(settings.is_rejoining, committee),
@@ -385,7 +383,7 @@ impl Replica {
     fn handle_peer_batch(&mut self, now: Duration, peer: NodeId, batch: &Arc<VerifiedBatch>) {
         let header = batch.header();
         let was_held = self.intake.holds_height(header.sender, header.height, &self.state);
-        self.tally.insert_delivered(header.signer(), &header.dependencies);
+        self.tally.insert_dependencies(header);
         self.intake.buffer_batch(Arc::clone(batch), &mut self.state, &mut self.outbox);
         self.intake.store_batches(
             header.sender,
@@ -451,8 +449,10 @@ impl Replica {
     }
 
     /// O3: prepares a stop. The node transfers its tokens to a connected sibling, if it has one, and
-    /// then refuses new messages. The driver should run it while [`Self::is_draining`] holds.
+    /// then refuses new messages. The driver should run it while [`Self::is_draining`] holds, or without
+    /// a quorum while [`Self::is_drain_unsynced`] does.
     pub fn start_drain(&mut self) {
+        self.outbox.stop_unsynced_sending(&mut self.state);
         let Self { peers, state, .. } = &*self;
         let is_usable = |&sibling: &NodeId| {
             let chain = state.get_chain(sibling);
@@ -471,7 +471,12 @@ impl Replica {
     }
 
     pub fn is_draining(&self) -> bool {
-        self.batcher.is_draining(&self.state)
+        self.batcher.is_draining(&self.state) || self.is_drain_unsynced()
+    }
+
+    /// B12: whether the record of [`Self::start_drain`] is unsynced, which spares the next start an opening.
+    pub fn is_drain_unsynced(&self) -> bool {
+        self.outbox.is_drain_unsynced()
     }
 
     /// Counts a frame from `peer` that [`PeerMessage::decode`] rejected.
@@ -858,8 +863,7 @@ impl Replica {
         if self.peers.topology.has_relays() && pacer.batch_interval() <= pacer.ack_interval() {
             self.batcher.align_with_ack(self.acker.extended_at, pacer);
         }
-        let has_queued_messages = self.batcher.queued_bytes() > 0 && outage.is_none();
-        if self.sends_before_sync && has_queued_messages {
+        if self.batcher.queued_bytes() > 0 && outage.is_none() {
             outbox.request_unsynced_sending(state);
         }
         self.batcher.advance(now, pacer, outage, key, state, outbox);

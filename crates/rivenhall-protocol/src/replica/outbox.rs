@@ -24,7 +24,7 @@ use crate::wire::PeerMessage;
 const MAX_UNSYNCED_BYTES: usize = 32 << 20;
 /// What one chain may add to the unsynced bytes, which every other chain's acks wait for. It still
 /// allows 100 MB/s with syncs of 40 ms.
-pub(super) const CHAIN_UNSYNCED_BYTES: usize = MAX_UNSYNCED_BYTES / 4;
+const CHAIN_UNSYNCED_BYTES: usize = MAX_UNSYNCED_BYTES / 4;
 /// From this size on, the fixed cost of a sync is small, and a larger commit would delay the next.
 const MAX_DEFERRED_BYTES: usize = 1 << 20;
 /// Bounds the answers to requests, which write no record, while the disk stalls.
@@ -32,6 +32,18 @@ const MAX_HELD_OUTPUTS: usize = 8192;
 /// B11: both limits are this many times as high while only subscribers need this node's input. At
 /// 100 MB/s, they then continue through 2.7 s without a commit.
 const OVERTAKEN_FACTOR: usize = 8;
+
+/// B12 gains one sync, and a power loss of all nodes then costs each of them `n` openings of `q` acks. At
+/// 1,000 nodes that is 667,000 signatures, and a batch waits 300 ms for its interval anyway.
+const MAX_UNSYNCED_SENDING_NODE_COUNT: usize = 256;
+
+/// B12: whether this process lets its batches bypass the log, with the index of the record that says so.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum UnsyncedSending {
+    Unused,
+    Started(LogIndex),
+    Stopped(LogIndex),
+}
 
 /// What this node has signed for all peers.
 #[derive(Clone, Debug)]
@@ -49,8 +61,7 @@ pub(super) struct Outbox {
     immediate_outputs: VecDeque<Output>,
     /// Batches and acks of this node, until dissemination addresses them in the same step.
     own_messages: VecDeque<OwnMessage>,
-    /// B12: the index of this process's [`RecoveryRecord::UnsyncedSending`].
-    unsynced_sending_index: Option<LogIndex>,
+    unsynced_sending: UnsyncedSending,
     durable_index: LogIndex,
     /// The size of each record above `durable_index`, and their sum.
     unsynced_sizes: VecDeque<usize>,
@@ -69,7 +80,7 @@ impl Outbox {
             outputs: VecDeque::new(),
             immediate_outputs: VecDeque::new(),
             own_messages: VecDeque::new(),
-            unsynced_sending_index: None,
+            unsynced_sending: UnsyncedSending::Unused,
             durable_index: state.last_index(),
             unsynced_sizes: VecDeque::new(),
             unsynced_bytes: 0,
@@ -120,15 +131,36 @@ impl Outbox {
 
     /// B12: lets own batches bypass the log, once the next start is certain to know of that.
     pub(super) fn request_unsynced_sending(&mut self, state: &mut DurableState) {
-        if self.unsynced_sending_index.is_none() {
+        if self.unsynced_sending == UnsyncedSending::Unused
+            && state.committee().size() <= MAX_UNSYNCED_SENDING_NODE_COUNT
+        {
             let index =
                 self.append_record(state, Record::Recovery(RecoveryRecord::UnsyncedSending));
-            self.unsynced_sending_index = Some(index);
+            self.unsynced_sending = UnsyncedSending::Started(index);
         }
     }
 
+    /// B12: the record follows every batch that has bypassed the log, so a start that finds it has them all.
+    pub(super) fn stop_unsynced_sending(&mut self, state: &mut DurableState) {
+        let record = Record::Recovery(RecoveryRecord::UnsyncedSendingStopped);
+        self.unsynced_sending = UnsyncedSending::Stopped(match self.unsynced_sending {
+            UnsyncedSending::Unused => LogIndex(0),
+            UnsyncedSending::Started(_) => self.append_record(state, record),
+            UnsyncedSending::Stopped(index) => index,
+        });
+    }
+
+    pub(super) fn is_drain_unsynced(&self) -> bool {
+        matches!(self.unsynced_sending, UnsyncedSending::Stopped(index) if index > self.durable_index)
+    }
+
     pub(super) fn may_send_unsynced(&self) -> bool {
-        self.unsynced_sending_index.is_some_and(|index| index <= self.durable_index)
+        matches!(self.unsynced_sending, UnsyncedSending::Started(index) if index <= self.durable_index)
+    }
+
+    /// How much of this node's own chain may be unsynced. No peer waits for the log of an overtaken node.
+    pub(super) fn get_max_own_unsynced_bytes(&self) -> usize {
+        CHAIN_UNSYNCED_BYTES * self.get_limit_factor()
     }
 
     pub(super) fn poll_own_message(&mut self) -> Option<OwnMessage> {
@@ -143,6 +175,12 @@ impl Outbox {
     /// For an `output` that depends on no record.
     pub(super) fn push_immediately(&mut self, output: Output) {
         self.immediate_outputs.push_back(output);
+    }
+
+    /// B12: `output` follows those that are released, and precedes those that wait for the log.
+    pub(super) fn push_unsynced(&mut self, output: Output) {
+        let position = self.outputs.partition_point(|(index, _)| *index <= self.durable_index);
+        self.outputs.insert(position, (self.durable_index, output));
     }
 
     pub(super) fn handle_durable(&mut self, index: LogIndex) {

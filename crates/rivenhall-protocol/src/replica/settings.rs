@@ -17,12 +17,6 @@ pub struct Settings {
     pub unnamed_producer_lifetime: Duration,
     /// G5: lets the node skip messages that it has not released, if its peers have deleted them.
     pub is_rejoining: bool,
-    /// B12: own batches leave before their sync, so a slow disk does not delay them. It is off because
-    /// each restart must then reopen the chain, which costs every node a certificate's worth of records and
-    /// can leave a recovering peer unsettled (S7). Turn it on where commits often take over 50 ms:
-    /// with slow senders among 64 machines, the median subscriber's p99 fell from 2,178 to 757 ms
-    /// (`journal/sending-before-sync.md`).
-    pub sends_before_sync: bool,
     /// Publishes are refused while this many bytes wait for a batch.
     pub max_queued_bytes: usize,
     /// C2: the committee's total rate below which no lag slows any chain.
@@ -45,7 +39,6 @@ impl Default for Settings {
             // Clients use a name for 5 minutes, which leaves 15 for retries and for clock errors.
             unnamed_producer_lifetime: Duration::from_mins(20),
             is_rejoining: false,
-            sends_before_sync: false,
             // The queue's limit is above the node's quota for clients, which refuses them fairly.
             max_queued_bytes: 128 << 20,
             // 66,000 messages of 2 KiB: a third above the reference load.

@@ -40,6 +40,8 @@ pub enum RecoveryRecord {
     UnsyncedSending,
     /// B12: the process that has done so has ended, so peers may have batches that the log lacks.
     UnsyncedSendingEnded,
+    /// B12: that process is about to stop, and its later batches wait for their sync.
+    UnsyncedSendingStopped,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -125,6 +127,7 @@ impl DurableState {
             RecoveryRecord::Settled(chain) => _ = self.unsettled.remove(chain),
             RecoveryRecord::SettlementOverride => self.apply_settlement_override(),
             RecoveryRecord::UnsyncedSending => self.writers.may_send_unsynced = true,
+            RecoveryRecord::UnsyncedSendingStopped => self.writers.may_send_unsynced = false,
             RecoveryRecord::UnsyncedSendingEnded => self.end_unsynced_sending(),
             RecoveryRecord::Unreported(chains) => self.recovery.unreported_chains = chains.clone(),
             RecoveryRecord::Conflicts { chain, count } => {

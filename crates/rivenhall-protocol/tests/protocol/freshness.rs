@@ -52,6 +52,28 @@ fn c1_liar_cannot_make_a_node_stale() {
     assert_eq!(find_staleness_after(&mut node, 10 * SECOND), None);
 }
 
+/// Node 1 has lost the only certificate of a batch of the liar, on which its unsynced batch depended.
+#[test]
+fn b12_liar_cannot_make_a_node_stale_with_a_header_of_a_restarted_sender() {
+    let fixture = Fixture::new();
+    let unsynced = fixture.draft_first(1).set_dependency(3, 1).sign();
+    let status = TipStatus::new_superseded(fixture.announce_writer(1, 1, 1).incarnation);
+    let new_ack = fixture.set_status(fixture.sign_ack(1, 9, &[], &[]), NodeId(1), status);
+    for is_header_first in [false, true] {
+        let mut node = Node::new(&fixture, 0);
+        report_batches(&fixture, &mut node, &[3], &fixture.create_chain(3, 1, "a"));
+        report_batches(&fixture, &mut node, &[2], &[]);
+        if is_header_first {
+            node.receive_frame(3, &unsynced);
+        }
+        node.receive_frame(1, &new_ack);
+        if !is_header_first {
+            node.receive_frame(3, &unsynced);
+        }
+        assert_eq!(find_staleness_after(&mut node, 10 * SECOND), None);
+    }
+}
+
 #[test]
 fn c1_false_claim_stops_counting_once_the_silent_peer_reports() {
     let fixture = Fixture::new();

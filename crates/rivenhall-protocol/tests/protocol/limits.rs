@@ -48,7 +48,7 @@ fn d1_expiry_is_durable_and_ignores_one_wrong_clock_reading() {
         assert_eq!(submit_first(&mut cluster.nodes[0], &create_unnamed(minute, 0)), None);
     }
     report_clock(&mut cluster, &[0], &[100, 100, 5000, 100, 50, 50]);
-    for mut node in cluster.nodes.swap_remove(0).list_restart_variants() {
+    for mut node in cluster.nodes.swap_remove(0).list_drained_variants() {
         // After the restart, a clock that is behind confirms an earlier expiry time.
         for _ in 0..3 {
             node.replica.handle_wall_clock(node.now, 50 * MINUTE_MS);

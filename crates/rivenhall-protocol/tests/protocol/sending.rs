@@ -7,7 +7,7 @@ fn list_headers(batches: &[Batch]) -> Vec<&SignedHeader> {
 }
 
 #[test]
-fn b1_batch_leaves_only_once_durable() {
+fn b1_first_batch_leaves_only_once_durable() {
     let mut node = Node::new(&Fixture::new(), 0);
     node.sent.clear();
     node.is_disk_stalled = true;
@@ -37,10 +37,10 @@ fn b1_restarted_sender_resends_the_same_batches() {
 }
 
 #[test]
-fn b1_sender_signs_one_header_per_height_across_power_loss() {
+fn b1_sender_signs_one_header_per_height_across_a_planned_stop() {
     let mut node = Node::new(&Fixture::new(), 0);
     node.submit_numbers(1, 1..=2, "a");
-    for mut node in node.list_restart_variants() {
+    for mut node in node.list_drained_variants() {
         node.submit_messages(2, &[create_message("q", 1, "b")], Cursor::default());
         let batches = node.list_sent_batches(None);
         let [first, second] = list_headers(&batches)[..] else { panic!("{batches:?}") };

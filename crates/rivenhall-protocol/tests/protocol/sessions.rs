@@ -85,7 +85,7 @@ fn d1_delivered_numbers_are_compared_before_the_session_continues() {
 fn d1_retry_of_an_undelivered_number_is_neither_sent_again_nor_refused() {
     let (_, mut node) = create_sender();
     node.submit_numbers(1, 1..=1, "a");
-    for mut node in node.list_restart_variants() {
+    for mut node in node.list_drained_variants() {
         node.submit_numbers(2, 1..=1, "other");
         node.run_for(2 * Node::DEPENDENCY_TIMEOUT);
         assert_eq!((node.take_events(2), count_sent_messages(&node)), (vec![], 1));

@@ -139,9 +139,8 @@ fn s8_false_or_lost_delivery_in_a_reply_blocks_no_start() {
 }
 
 /// Node 0 has published message 1, and its disk has then stalled.
-fn create_stalled_sender(sends_before_sync: bool) -> Cluster {
-    let settings = Settings { sends_before_sync, ..Settings::default() };
-    let mut cluster = Cluster::with_settings(&Fixture::new(), &settings);
+fn create_stalled_sender() -> Cluster {
+    let mut cluster = Cluster::new(&Fixture::new());
     cluster.nodes[0].submit_numbers(1, 1..=1, "a");
     cluster.run_for(SECOND);
     cluster.nodes[0].take_events(1);
@@ -150,9 +149,14 @@ fn create_stalled_sender(sends_before_sync: bool) -> Cluster {
 }
 
 #[test]
-fn b12_batch_leaves_before_its_sync_only_if_enabled_and_has_no_receipt() {
-    for (sends_before_sync, sequence) in [(false, 1), (true, 2)] {
-        let mut cluster = create_stalled_sender(sends_before_sync);
+fn b12_batch_leaves_before_its_sync_only_until_a_drain_and_has_no_receipt() {
+    for (is_draining, sequence) in [(true, 1), (false, 2)] {
+        let mut cluster = create_stalled_sender();
+        if is_draining {
+            cluster.nodes[0].replica.start_drain();
+            cluster.nodes[0].resume_disk();
+            cluster.nodes[0].is_disk_stalled = true;
+        }
         cluster.nodes[0].submit_numbers(1, 2..=2, "b");
         cluster.run_for(SECOND);
         assert_eq!(cluster.list_sequences(0), [sequence; 4]);
@@ -162,8 +166,7 @@ fn b12_batch_leaves_before_its_sync_only_if_enabled_and_has_no_receipt() {
 
 #[test]
 fn b12_first_batch_waits_until_the_next_start_would_know() {
-    let settings = Settings { sends_before_sync: true, ..Settings::default() };
-    let mut node = Node::with_settings(&Fixture::new(), 0, settings);
+    let mut node = Node::new(&Fixture::new(), 0);
     node.is_disk_stalled = true;
     node.submit_numbers(1, 1..=1, "a");
     assert_eq!(
@@ -175,13 +178,11 @@ fn b12_first_batch_waits_until_the_next_start_would_know() {
 #[test]
 fn b12_restarted_sender_signs_no_second_header_whoever_has_its_lost_batch() {
     for (holder_count, restart) in (0..4).flat_map(|count| Restart::ALL.map(|it| (count, it))) {
-        let mut cluster = create_stalled_sender(true);
+        let mut cluster = create_stalled_sender();
         cluster.nodes[0].write_checkpoint();
         cluster.nodes[0].submit_numbers(1, 2..=2, "lost");
         cluster
             .run_with_links(SECOND, |source, destination| source.max(destination) <= holder_count);
-        // The setting may have changed.
-        cluster.nodes[0].settings.sends_before_sync = false;
         cluster.nodes[0].restart_replica(restart);
         assert_ne!(cluster.nodes[0].replica.phase(), Phase::Active);
         cluster.run_for(10 * SECOND);
@@ -193,5 +194,51 @@ fn b12_restarted_sender_signs_no_second_header_whoever_has_its_lost_batch() {
         for member in cluster.nodes.iter().map(|node| node.get_member(0)) {
             assert_eq!((member.has_equivocated, member.incarnation), (false, Incarnation(0)));
         }
+    }
+}
+
+#[test]
+fn b12_planned_stop_spares_the_opening_only_once_its_record_is_durable() {
+    for (is_synced, restart) in
+        [false, true].into_iter().flat_map(|it| Restart::ALL.map(|restart| (it, restart)))
+    {
+        let mut cluster = create_stalled_sender();
+        cluster.nodes[0].submit_numbers(1, 2..=2, "b");
+        cluster.nodes[0].replica.start_drain();
+        cluster.run_for(SECOND);
+        assert!(cluster.nodes[0].replica.is_draining());
+        if is_synced {
+            cluster.nodes[0].resume_disk();
+            assert!(!cluster.nodes[0].replica.is_draining());
+        }
+        cluster.nodes[0].write_checkpoint();
+        cluster.nodes[0].restart_replica(restart);
+        cluster.run_for(5 * SECOND);
+        cluster.nodes[0].submit_numbers(2, 3..=3, "c");
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.list_sequences(0), [3; 4]);
+        let opening_count = u64::from(!is_synced);
+        assert_eq!(cluster.nodes[1].get_member(0).stored_height, Height(3 + opening_count));
+    }
+}
+
+#[test]
+fn b12_chain_continues_after_many_power_losses_with_a_full_window_and_a_stopped_peer() {
+    let mut cluster = Cluster::new(&Fixture::with_window(2));
+    for session in 1..=12 {
+        let number = cluster.list_sequences(0)[0] + 1;
+        cluster.nodes[0].submit_numbers(session, number..=number, "a");
+        cluster.nodes[0].is_disk_stalled = true;
+        cluster.nodes[0].submit_numbers(session, number + 1..=number + 1, "a");
+        cluster.run_with_links(10 * MILLISECOND, |source, destination| source + destination == 1);
+        // Each of these starts ends at another step of the reopening.
+        for duration in [1, 60, 2000 + 2 * session as u32].map(|count| count * MILLISECOND) {
+            cluster.nodes[0].restart_replica(Restart::Replay);
+            run_without(&mut cluster, 3, duration);
+        }
+        cluster.nodes[0].restart_replica(Restart::Replay);
+        run_without(&mut cluster, 3, 4 * SECOND);
+        assert_eq!(cluster.nodes[0].replica.phase(), Phase::Active, "in round {session}");
+        assert_eq!(cluster.list_sequences(0)[..3], [number + 1; 3]);
     }
 }

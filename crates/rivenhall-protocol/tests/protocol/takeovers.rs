@@ -123,7 +123,7 @@ fn s2_batch_that_a_handover_has_dropped_is_not_lost() {
     let opening = fixture.create_handover(1, 1, &batches[0], &[1, 2, 3]);
     node.receive_frame(1, &fixture.sign_opening(&opening, &fixture.draft_first(0).sign()));
     assert_eq!(node.get_member(0).stored_height, Height(1));
-    for mut node in node.list_restart_variants() {
+    for mut node in node.list_drained_variants() {
         node.receive_frame(2, &batches[2]);
         assert!(matches!(node.replica.phase(), Phase::Settling { .. }));
         node.receive_frame(2, &fixture.draft_child(&batches[2]).sign());

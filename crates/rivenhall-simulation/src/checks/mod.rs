@@ -259,6 +259,9 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
             confirmation_order::check_confirmation_order(history, log, previous, ids, coverage);
             ids.iter().for_each(|&id| shown::check_showing(world, machine, id));
         }
+        Record::Recovery(RecoveryRecord::UnsyncedSendingStopped) => {
+            coverage.count("B12: planned stop of unsynced sending");
+        }
         Record::Recovery(RecoveryRecord::UnsyncedSendingEnded) => {
             coverage.count("B12: start after unsynced sending");
         }

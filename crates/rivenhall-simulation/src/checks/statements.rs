@@ -4,6 +4,7 @@
 use rivenhall_protocol::{PeerMessage, RecoveryMessage, Status};
 
 use super::acks::check_release;
+use super::shown;
 use crate::describe::describe_message;
 use crate::world::World;
 
@@ -34,6 +35,10 @@ pub(super) fn check_statement(world: &mut World, machine: usize, message: &PeerM
         {
             let is_unsynced = !log.digests.contains(&digest);
             world.coverage.add_events("B12: batch sent before its sync", is_unsynced.into());
+            // The signer may never log it.
+            if is_unsynced {
+                shown::check_own_header(&world.history, machine, batch.header());
+            }
         }
         (None, _) => {
             assert!(log.digests.contains(&digest), "{rule}: {} is not durable", description())

@@ -45,6 +45,9 @@ impl Cluster {
 fn create_cluster() -> (Cluster, Vec<MessageId>) {
     let mut cluster = Cluster::with_traffic(SMALL_OPTIONS, 3);
     assert_eq!(cluster.run_until_scrubbed(), 0);
+    // B12: otherwise the start appends a record.
+    cluster.nodes[0].replica.start_drain();
+    cluster.run_step();
     cluster.reopen_node(NODE, None);
     let node = &cluster.nodes[0];
     let state = node.replica.durable_state();

@@ -75,9 +75,11 @@ fn load_shards(cluster: &Cluster) -> Vec<Shard> {
 }
 
 /// The encoding of every batch that `node` has logged since its start.
+/// Omits the opening that follows each power loss (B12).
 fn collect_batches(node: &Node) -> BTreeSet<Vec<u8>> {
     let records = node.groups.iter().flatten().map(|(_, record)| record);
-    let batches = records.filter(|record| matches!(record, Record::Batch(_)));
+    let batches =
+        records.filter(|record| matches!(record, Record::Batch(it) if !it.header().is_opening()));
     batches.map(|record| record.encode().to_frame().into()).collect()
 }
 

@@ -169,7 +169,8 @@ impl Tally {
         let has_lost_disk = previous.is_some_and(|it| it.statement.version().0 < version.0);
         // B12: its unsynced batches may have depended on deliveries that it has lost.
         let get_incarnation = |ack: &VerifiedAck| ack.get_entry(signer).writer_incarnation();
-        if has_lost_disk || previous.is_some_and(|it| get_incarnation(it) < get_incarnation(&ack)) {
+        let previous_incarnation = previous.map_or(Incarnation(0), |it| get_incarnation(it));
+        if has_lost_disk || previous_incarnation < get_incarnation(&ack) {
             self.delivered_heights.get_row_mut(signer).fill(Height(0));
         }
         self.insert_delivered(signer, &ack.progress.delivered);
@@ -192,6 +193,15 @@ impl Tally {
     pub(crate) fn forget_indexes(&mut self, own_node: NodeId, last_index: LogIndex) {
         self.logged_acks.forget_indexes(last_index);
         self.queues.forget_indexes(own_node, last_index);
+    }
+
+    /// R2, B12: a header's dependencies are a claim of its signer, until that acks a higher incarnation
+    /// of the chain. It may have lost those deliveries by then, and anyone can replay the header.
+    pub(crate) fn insert_dependencies(&mut self, header: &Header) {
+        let entry = self.get_newest_ack(header.signer()).map(|ack| ack.get_entry(header.sender));
+        if entry.is_none_or(|entry| entry.writer_incarnation() <= header.incarnation) {
+            self.insert_delivered(header.signer(), &header.dependencies);
+        }
     }
 
     /// Notes heights that `node` reports as delivered or depends on (R2).

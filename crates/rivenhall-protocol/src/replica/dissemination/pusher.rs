@@ -194,7 +194,7 @@ impl Pusher {
         receivers.announced.iter().for_each(|&peer| announce_item(item, peer, links, view));
         links.handle_own_message(&receivers.pushed, view);
         let is_immediate = matches!((item, &outgoing), (Item::Batch(_), Outgoing::Message(_)));
-        let push_output = if is_immediate { Outbox::push_immediately } else { Outbox::push_output };
+        let push_output = if is_immediate { Outbox::push_unsynced } else { Outbox::push_output };
         if receivers.pushed.len() + 1 == view.peers.count_reachable() {
             return push_output(outbox, Output::Broadcast(outgoing));
         }

@@ -13,7 +13,7 @@ use super::transfers::{Drain, Transfers};
 use super::wait_list::WaitList;
 use crate::crypto::SigningKey;
 use crate::replica::broadcast::pacer::Pacer;
-use crate::replica::outbox::{CHAIN_UNSYNCED_BYTES, Outbox, OwnMessage};
+use crate::replica::outbox::{Outbox, OwnMessage};
 use crate::state::DurableState;
 use crate::state::record::{Delivery, Record};
 use crate::types::batch::VerifiedBatch;
@@ -370,7 +370,7 @@ impl Batcher {
             if is_throttled {
                 self.shed_backlog(now);
             }
-            if unsynced_bytes >= CHAIN_UNSYNCED_BYTES || is_throttled {
+            if unsynced_bytes >= outbox.get_max_own_unsynced_bytes() || is_throttled {
                 draft.mark_full();
             }
             self.fill_draft(now, &mut draft, outbox);

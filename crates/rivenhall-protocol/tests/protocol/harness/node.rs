@@ -250,10 +250,23 @@ impl Node {
     }
 
     /// This node as it is, and as it would be after each kind of restart.
-    pub(crate) fn list_restart_variants(mut self) -> [Self; 3] {
-        self.write_checkpoint();
+    pub(crate) fn list_restart_variants(self) -> [Self; 3] {
+        self.list_variants_after(|_| {})
+    }
+
+    /// B12: like [`Self::list_restart_variants`], after a planned stop. The node need not reopen its chain.
+    pub(crate) fn list_drained_variants(self) -> [Self; 3] {
+        self.list_variants_after(|node| {
+            node.replica.start_drain();
+            node.advance_replica();
+        })
+    }
+
+    fn list_variants_after(self, prepare: fn(&mut Self)) -> [Self; 3] {
         let [replayed, restored] = Restart::ALL.map(|restart| {
             let mut node = self.clone();
+            prepare(&mut node);
+            node.write_checkpoint();
             node.restart_replica(restart);
             node
         });
