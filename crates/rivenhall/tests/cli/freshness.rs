@@ -42,7 +42,9 @@ async fn node_whose_sync_hangs_blames_its_disk_and_its_clients_fail_over() {
 
     workspace.write_file(STALL_FILE, "");
     let receipts = workspace.publish("firm-0", "", "second").await.expect_json_lines();
-    assert_eq!(get_column(&receipts, "sender"), [1]);
+    // B12: the batch of node 0 has left, and node 1 has answered the retry.
+    assert_eq!(get_column(&receipts, "sender"), [0]);
+    assert_eq!(get_column(&receipts, "duplicate"), [true]);
     let result = workspace.run("subscribe --profile firm-0/client.toml --idle-timeout 1ms").await;
     assert_eq!(get_column(&result.expect_json_lines(), "payload"), ["first", "second"]);
     // B11

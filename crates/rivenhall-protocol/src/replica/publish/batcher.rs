@@ -360,9 +360,11 @@ impl Batcher {
         outbox: &mut Outbox,
     ) {
         let split_bytes = self.choose_split_bytes(state);
+        let window_bytes = pacer.throttle.get_usable_window_bytes(state.committee());
         loop {
             let mut draft = Draft::new(state, outage.clone(), self.is_log_complete);
             draft.limit_body(outbox.space.get_publishable_bytes(state));
+            draft.limit_body(window_bytes.saturating_sub(state.own_chain().pending_bytes()));
             draft.split_at(split_bytes);
             let unsynced_bytes =
                 state.own_chain().count_pending_bytes_after(outbox.durable_index());
@@ -373,7 +375,7 @@ impl Batcher {
             if unsynced_bytes >= outbox.get_max_own_unsynced_bytes() || is_throttled {
                 draft.mark_full();
             }
-            self.fill_draft(now, &mut draft, outbox);
+            self.fill_draft(now, window_bytes, &mut draft, outbox);
             let is_full = draft.is_full();
             if draft.is_empty() && (is_full || self.empty_batch_at.is_none_or(|time| now < time)) {
                 return;
@@ -421,8 +423,13 @@ impl Batcher {
         }
     }
 
-    fn fill_draft(&mut self, now: Duration, draft: &mut Draft, outbox: &mut Outbox) {
-        let window_bytes = draft.state().committee().get_window_bytes();
+    fn fill_draft(
+        &mut self,
+        now: Duration,
+        window_bytes: usize,
+        draft: &mut Draft,
+        outbox: &mut Outbox,
+    ) {
         let reserve_bytes = window_bytes / WINDOW_RESERVE_DIVISOR;
         let is_in_reserve =
             draft.state().own_chain().pending_bytes() + reserve_bytes > window_bytes;

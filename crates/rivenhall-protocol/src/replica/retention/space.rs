@@ -75,12 +75,17 @@ impl Committee {
     /// whatever another has acked of their chains (S4, S5), so the window depends on no node's own budget.
     pub fn get_window_bytes(&self) -> usize {
         let limits = self.limits();
-        let divide_budget = |budget_bytes: u64| {
-            (budget_bytes / UNITS_PER_CAPACITY * WINDOW_QUOTA) as usize / self.max_faulty().max(1)
-        };
-        let agreed_bytes = divide_budget(limits.min_disk_budget_bytes);
-        (limits.window_bytes.min(divide_budget(self.get_min_valid_budget_bytes())))
-            .max(agreed_bytes.min(MAX_WINDOW_RATIO * limits.window_bytes))
+        let agreed_bytes = self.divide_budget(limits.min_disk_budget_bytes);
+        self.get_base_window_bytes().max(agreed_bytes.min(MAX_WINDOW_RATIO * limits.window_bytes))
+    }
+
+    /// The part of the window that `limits.window_bytes` covers.
+    pub(crate) fn get_base_window_bytes(&self) -> usize {
+        self.limits().window_bytes.min(self.divide_budget(self.get_min_valid_budget_bytes()))
+    }
+
+    fn divide_budget(&self, budget_bytes: u64) -> usize {
+        (budget_bytes / UNITS_PER_CAPACITY * WINDOW_QUOTA) as usize / self.max_faulty().max(1)
     }
 
     /// Bounds the window of this epoch and of all earlier ones.

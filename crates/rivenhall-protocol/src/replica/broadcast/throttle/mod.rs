@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use self::flood::{FloodLimit, Load};
 use self::reports::LagReports;
+use crate::membership::committee::Committee;
 use crate::replica::Settings;
 use crate::replica::outbox::Outbox;
 use crate::state::{DurableState, compute_cost};
@@ -127,6 +128,15 @@ impl Throttle {
     /// Whether the stored batches of `chain` have used up its tokens.
     pub(crate) fn is_throttled(&self, chain: NodeId, state: &DurableState) -> bool {
         state.get_chain(chain).stored_cost() >= self.get_max_cost(chain)
+    }
+
+    /// B2: how much of its window this node uses. While more than `f` nodes lag, deliveries are slow
+    /// because of queues, which a larger window would only extend (`journal/sender-window.md`).
+    pub(crate) fn get_usable_window_bytes(&self, committee: &Committee) -> usize {
+        if self.reports.count_lagging_nodes() > committee.max_faulty() {
+            return committee.get_base_window_bytes();
+        }
+        committee.get_window_bytes()
     }
 
     /// The node whose lag has recently slowed a chain.

@@ -25,6 +25,10 @@ impl LagReports {
         self.0.iter().max_by_key(|(_, (_, lag))| lag).map(|(&node, _)| node)
     }
 
+    pub(super) fn count_lagging_nodes(&self) -> usize {
+        self.0.len()
+    }
+
     pub(super) fn sum_lags(&self) -> Duration {
         self.0.values().map(|(_, lag)| lag).sum()
     }
