@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use rivenhall_api::{InputMonitor, NodeEndpoint, proto};
 use rivenhall_protocol::{CertificateVerifier, Cursor, ProducerName, Receipt};
 use tokio::sync::OwnedSemaphorePermit;
@@ -23,6 +24,9 @@ use crate::{Certified, Error};
 /// A probe gets a sixth of the failover timeout, and so as much more time as the last receipt was late.
 const LATENESS_FACTOR: u32 = 6;
 
+/// With receipts that take this part of the failover timeout, a producer checks whether its node is behind.
+const LATE_RECEIPT_DIVISOR: u32 = 3;
+
 pub(super) enum AttemptEnd {
     /// The stream is no longer needed, or failed while it had nothing to send.
     Idle,
@@ -30,7 +34,7 @@ pub(super) enum AttemptEnd {
     Refused(proto::Refusal),
     /// No receipt arrived for this long.
     Stalled(Duration),
-    /// The same, although the node has certified other messages.
+    /// The same, although the node has certified other messages. Or receipts take this long, and it is behind.
     Queued(Duration),
     Failed(Error),
 }
@@ -93,7 +97,18 @@ impl Attempt<'_> {
         };
         let create_probe = |failover_timeout| node_probe.wait_until_unusable(failover_timeout);
         let mut probe = pin!(create_probe(self.compute_failover_timeout()));
+        // Unlike that probe, this one continues across receipts while they are late.
+        let (mut lag_probe, base_timeout) =
+            (None, shared.options.compute_failover_timeout(self.node_count));
         loop {
+            if self.node_count == 1
+                || self.pacer.get_latency(Instant::now()) < base_timeout / LATE_RECEIPT_DIVISOR
+            {
+                lag_probe = None;
+            } else if lag_probe.is_none() {
+                let stall_count = count_recent_stalls(self.stall_debt_time);
+                lag_probe = Some(Box::pin(node_probe.wait_until_behind(base_timeout, stall_count)));
+            }
             let (is_idle, can_send, is_request_small) = {
                 let window = self.shared.window.lock();
                 let is_unused =
@@ -127,6 +142,9 @@ impl Attempt<'_> {
                 Ok(permit) = request_slot.clone().acquire_owned(), if can_send => Event::Writable(permit),
                 () = self.shared.changed.notified(), if !can_send => Event::WindowChanged,
                 () = sleep_until(send_time.map_or(deadline, |it| it.min(deadline))), if !is_idle => Event::Timeout,
+                Some(()) = OptionFuture::from(lag_probe.as_mut()), if !is_idle => {
+                    return Ok(AttemptEnd::Queued(self.pacer.get_latency(Instant::now())));
+                }
                 diagnosis = &mut probe, if !is_idle && self.node_count > 1 => {
                     return Ok(match diagnosis {
                         Diagnosis::Stalled => AttemptEnd::Stalled(wait_start_time.elapsed()),

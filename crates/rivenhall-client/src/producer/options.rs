@@ -23,7 +23,7 @@ pub struct ProducerOptions {
     /// How long a connected node may send no receipt before the producer tries another. A node
     /// that does not answer a status probe either is left after a third of it, and one that still
     /// certifies other messages after one to five times as long. It grows with late receipts and
-    /// with each failover.
+    /// with each failover. A node whose receipts take a third of it is left if only that node is behind its peers.
     /// The default is 3 s. It is shortened to the node's share of `timeout`, but not below 1.5 s.
     pub failover_timeout: Duration,
     /// The limit on the size of all messages without an outcome. A larger message is sent alone.

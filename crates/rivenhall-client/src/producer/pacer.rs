@@ -38,6 +38,11 @@ impl RequestPacer {
         (self.last_request_time, self.timed_request) = (None, None);
     }
 
+    /// That of the last timed request, or the age of the present one if that is more.
+    pub(super) fn get_latency(&self, now: Instant) -> Duration {
+        self.timed_request.map_or(Duration::ZERO, |(_, time)| now - time).max(self.last_latency)
+    }
+
     /// How much longer than usual the last timed request took.
     pub(super) fn get_lateness(&self) -> Duration {
         self.compute_lateness(self.last_latency)
@@ -51,8 +56,7 @@ impl RequestPacer {
     /// Returns the time of the next request, if that is after `now`. The interval is half of the
     /// time by which receipts are late, so it adds a quarter of that to the mean latency.
     pub(super) fn get_delayed_time(&self, now: Instant) -> Option<Instant> {
-        let latency = self.timed_request.map_or(Duration::ZERO, |(_, time)| now - time);
-        let lateness = self.compute_lateness(latency.max(self.last_latency));
+        let lateness = self.compute_lateness(self.get_latency(now));
         Some(self.last_request_time? + MAX_INTERVAL.min(lateness / 2)).filter(|&time| time > now)
     }
 }

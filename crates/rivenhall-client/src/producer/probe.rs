@@ -1,4 +1,4 @@
-//! Decides whether a producer that gets no receipt leaves its node.
+//! Decides whether a producer that gets no receipt, or only late ones, leaves its node.
 //!
 //! A node that is paused, unreachable or stuck is left soon. One that still certifies messages, by
 //! its own status or by that of a sibling, only has a queue, and all of its producers together would give a sibling the same queue, with copies
@@ -34,6 +34,10 @@ const BUSY_RECHECK_FACTOR: u32 = 2;
 
 /// How long a producer waits in a queue, relative to its failover timeout.
 const QUEUE_PERCENTAGES: Range<u32> = 100..500;
+
+/// How many probes in a row must find a lag before a producer that gets receipts leaves. The first can
+/// be older than the lag. The producers of a node thus leave over 2 s, or until the sibling lags too.
+const LAGGING_PROBE_COUNTS: Range<u32> = 3..8;
 
 pub(super) enum Diagnosis {
     Stalled,
@@ -77,10 +81,7 @@ impl NodeProbe<'_> {
             let has_advanced = previous_sequence.is_some_and(|previous| previous < sequence);
             unchanged_count =
                 if previous_sequence == Some(sequence) { unchanged_count + 1 } else { 0 };
-            // A probe makes a node check itself, so a node that reaches its peers has less lag.
-            let is_cut_off = status
-                .lag_ms
-                .is_some_and(|it| Duration::from_millis(it) >= probe_timeout.saturating_mul(5) / 2);
+            let is_cut_off = has_lag(&status, probe_timeout);
             let is_unchanged = unchanged_count >= MAX_UNCHANGED_PROBES;
             let is_stuck = status.disk_stalled || (is_unchanged && (is_cut_off || !status.current));
             let is_due = queue_deadline <= Instant::now();
@@ -99,15 +100,48 @@ impl NodeProbe<'_> {
         }
     }
 
+    /// Returns once the node has been behind its peers for a while, and a sibling is not. If all receipts
+    /// are late because the committee is slow, no node is behind. Each of `stall_count` adds that while again.
+    pub(super) async fn wait_until_behind(&self, failover_timeout: Duration, stall_count: u32) {
+        let probe_timeout = failover_timeout / PROBE_TIMEOUT_DIVISOR;
+        let min_count = rand::random_range(LAGGING_PROBE_COUNTS) * (1 + stall_count);
+        let mut lagging_count = 0;
+        loop {
+            let status = self.get_status(probe_timeout / 2).await;
+            let is_lagging = status.is_some_and(|status| has_lag(&status, probe_timeout));
+            lagging_count = if is_lagging { lagging_count + 1 } else { 0 };
+            // Like one that is cut off, this node lacks a dependency whether that exists or not.
+            if lagging_count >= min_count {
+                let (client, interval) = (&self.shared.client, probe_timeout / 2);
+                let is_usable = |status: &NodeStatus| !has_lag(status, probe_timeout);
+                let search = client.wait_for_ready_node(
+                    self.endpoint.node,
+                    Duration::ZERO,
+                    interval,
+                    is_usable,
+                );
+                if timeout(probe_timeout.saturating_mul(2), search).await.is_ok() {
+                    return;
+                }
+            }
+            sleep(probe_timeout).await;
+        }
+    }
+
+    /// All users of the connection share a status of up to `max_age`.
+    async fn get_status(&self, max_age: Duration) -> Option<Arc<NodeStatus>> {
+        let request = async {
+            Some(Arc::new(request_availability(self.client.clone()).await.ok()?.into_inner()))
+        };
+        self.connection.status.get_result(max_age, request).await
+    }
+
     /// Returns the node's status, or `Err` with a ready sibling if the node is paused or unreachable.
     async fn probe_node(
         &self,
         probe_timeout: Duration,
         queue_deadline: Instant,
     ) -> Result<Option<Arc<NodeStatus>>, NodeId> {
-        let request = async {
-            Some(Arc::new(request_availability(self.client.clone()).await.ok()?.into_inner()))
-        };
         let wait_for_failure = async {
             let mut period = probe_timeout / 2;
             loop {
@@ -125,7 +159,7 @@ impl NodeProbe<'_> {
         };
         tokio::select! {
             biased;
-            status = self.connection.status.get_result(probe_timeout, request) => Ok(status),
+            status = self.get_status(probe_timeout) => Ok(status),
             sibling = wait_for_failure => Err(sibling),
         }
     }
@@ -165,4 +199,9 @@ impl NodeProbe<'_> {
         let entry = status.delivered.iter().find(|id| id.sender == u32::from(self.endpoint.node.0));
         entry.map_or(0, |id| id.sequence)
     }
+}
+
+/// A probe makes a node check itself, so one that keeps up with its peers has less lag.
+fn has_lag(status: &NodeStatus, probe_timeout: Duration) -> bool {
+    status.lag_ms.is_some_and(|it| Duration::from_millis(it) >= probe_timeout.saturating_mul(5) / 2)
 }

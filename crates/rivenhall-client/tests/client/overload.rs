@@ -179,3 +179,45 @@ async fn silent_node_is_kept_while_its_sibling_delivers_its_messages() {
     sibling.accept_publish(1..=1).await.send_receipts(1..=1);
     expect_receipt(pending).await;
 }
+
+/// Returns whether a producer leaves node 0, which certifies one message of its backlog every 20 ms.
+async fn leaves_late_receipts(own_lag_ms: u64, sibling_lag_ms: u64) -> bool {
+    const MESSAGE_COUNT: u64 = 400;
+    let mut firm = ScriptedFirm::start().await;
+    for (node, lag_ms) in firm.nodes.iter().zip([own_lag_ms, sibling_lag_ms]) {
+        node.status
+            .send_modify(|it| (it.ready, it.current, it.lag_ms) = (true, true, Some(lag_ms)));
+    }
+    let options = ProducerOptions { failover_timeout: Duration::from_secs(3), ..create_options(1) };
+    let producer = firm.client.create_producer(options).unwrap();
+    let [node, sibling] = &mut firm.nodes;
+    let certify_slowly = async {
+        let mut pending = vec![producer.publish(create_order(1)).await];
+        let mut call = node.accept_publish(1..=1).await;
+        for number in 2..=MESSAGE_COUNT {
+            // The client has not seen this message itself.
+            let publication = Publication { after: vec![parse_id("2:1")], ..create_order(number) };
+            pending.push(producer.publish(publication).await);
+        }
+        call.read_messages(2..=MESSAGE_COUNT).await;
+        // The request that follows this receipt is timed, and is behind the backlog.
+        call.send_receipts(1..=1);
+        expect_receipt(pending.remove(0)).await;
+        pending.push(producer.publish(create_order(MESSAGE_COUNT + 1)).await);
+        for number in 2..=MESSAGE_COUNT {
+            sleep(Duration::from_millis(20)).await;
+            call.try_send_receipt(number);
+        }
+    };
+    tokio::select! {
+        () = certify_slowly => false,
+        _ = sibling.accept_any_publish() => true,
+    }
+}
+
+#[tokio::test]
+async fn late_receipts_are_left_only_if_the_node_is_behind_and_its_sibling_is_not() {
+    let cases = [(2000, 300), (300, 300), (2000, 2000)];
+    let results = join_all(cases.map(|(own, sibling)| leaves_late_receipts(own, sibling))).await;
+    assert_eq!(results, [true, false, false]);
+}

@@ -212,6 +212,13 @@ impl PublishCall {
         self.send_receipt_batch(numbers.map(create_receipt).collect());
     }
 
+    /// Does nothing once the client has left the stream.
+    pub(crate) fn try_send_receipt(&self, number: u64) {
+        if !self.responses.is_closed() {
+            self.send_receipts(number..=number);
+        }
+    }
+
     pub(crate) fn send_receipt_batch(&self, receipts: Vec<proto::Receipt>) {
         self.send_result(publish_response::Result::Certified(proto::ReceiptBatch { receipts }));
     }
