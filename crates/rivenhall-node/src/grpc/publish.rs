@@ -33,6 +33,9 @@ use crate::engine::{EngineStopped, Session};
 /// entries. It limits a stream to 16,384 unresolved requests.
 const MIN_REQUEST_BYTES: usize = 2 << 10;
 
+/// A message in a batch keeps only its receipt in memory, and the window (B2) bounds those.
+const BATCHED_CHARGE_DIVISOR: usize = 8;
+
 /// The longest encoding of a receipt without a certificate.
 const RECEIPT_BYTES: usize = 64;
 const MAX_RECEIPTS_PER_RESPONSE: usize = TARGET_RESPONSE_BYTES / RECEIPT_BYTES;
@@ -241,6 +244,9 @@ impl<'a> PublishStream<'a> {
         if let Some(submission) = submission {
             end_number += submission.message_count() as u64;
             charge.set_amount(submission.size_bytes().max(MIN_REQUEST_BYTES));
+            let batched_bytes = submission.size_bytes() / BATCHED_CHARGE_DIVISOR;
+            let submission =
+                submission.with_guard(charge.split_off(batched_bytes.max(MIN_REQUEST_BYTES)));
             let numbers = first_number..end_number;
             self.unresolved.push_back(UnresolvedRequest {
                 numbers,

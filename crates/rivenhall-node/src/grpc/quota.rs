@@ -28,8 +28,8 @@ const MAX_SESSIONS: usize = 32_768;
 /// Requests that have arrived and wait for their call. One client can fill 11 stream windows.
 const MAX_UNREAD_BYTES: usize = 96 << 20;
 
-/// Messages that are read and have no receipt. One stream's third is 100 MB/s for the 300 ms that
-/// certification takes across regions.
+/// Messages that are read and have no receipt. Those in a batch count with an eighth, so one stream's
+/// third is 100 MB/s for 2.7 s.
 const MAX_UNRESOLVED_BYTES: usize = 96 << 20;
 
 /// Responses that their clients do not read.
@@ -84,6 +84,13 @@ impl Charge {
         for usage in &*self.account.usages {
             usage.fetch_add(change, Relaxed);
         }
+    }
+
+    /// Moves all but `amount` into the returned charge.
+    pub(super) fn split_off(&mut self, amount: usize) -> Self {
+        let excess = self.amount.saturating_sub(amount);
+        self.amount -= excess;
+        Self { account: self.account.clone(), amount: excess }
     }
 }
 

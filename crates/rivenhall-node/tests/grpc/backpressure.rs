@@ -12,12 +12,13 @@ use rivenhall_api::tls::{
     create_config_builder, get_node_server_name, load_certificate_chain, load_private_key,
 };
 use rivenhall_node::testing::{Cluster, run_with_timeout};
-use rivenhall_protocol::NodeId;
+use rivenhall_protocol::{Limits, NodeId, PeerMessage};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tonic::{Code, Status};
 
 use crate::cluster::{get_status, start_quorum, wait_for_status};
+use crate::interceptor::MessageFilter;
 use crate::streams::{
     PublishCall, SubscribeCall, create_id, create_request, list_numbers,
     prepare_large_certificates, publish_all,
@@ -52,6 +53,27 @@ async fn node_stops_reading_a_stream_without_blocking_its_connection() {
     assert_eq!(get_status(&client).await.queued_bytes >> 20, 31);
     // The rest is the stream's window of 4 MiB and the client's send buffer.
     assert!(sent_count.load(Ordering::Relaxed) <= 40);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stream_has_more_in_flight_than_it_may_queue() {
+    const MESSAGE_COUNT: u64 = 48;
+    let limits = Limits { min_disk_budget_bytes: 1 << 30, ..Limits::default() };
+    let mut cluster = Cluster::generate_with(1, limits);
+    cluster.start_nodes(1..4).await;
+    let is_proof = |message: &PeerMessage| {
+        use PeerMessage::{Ack, Certificate, RangeResponse};
+        matches!(message, Ack(_) | Certificate(_) | RangeResponse(_))
+    };
+    let _node = MessageFilter::start_node(&cluster, 0, is_proof).await;
+    let client = cluster.connect_client(0).await;
+    wait_for_status(&client, |status| status.has_quorum).await;
+    let requests = (1..=MESSAGE_COUNT).map(|number| create_large_request("bulk", number));
+    let _call = PublishCall::open(&client, stream::iter(requests).chain(stream::pending())).await;
+    wait_for_status(&client, |status| {
+        (status.members[0].stored_height, status.members[0].delivered_height) == (MESSAGE_COUNT, 0)
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,7 +1,9 @@
 //! A producer's messages on their way into a batch: validated, encoded and hashed outside the
 //! state machine.
 
+use std::any::Any;
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -49,6 +51,7 @@ impl<'a> SubmissionBuilder<'a> {
             dependency_timeout,
             encoding: Bytes::new(),
             requirement_count: 0,
+            _guard: None,
             messages: VecDeque::new(),
         };
         Ok(Self { committee, firm: committee.firm_name(node), encoding: Vec::new(), submission })
@@ -137,6 +140,7 @@ pub struct Submission {
     pub(crate) messages: VecDeque<SubmittedMessage>,
     encoding: Bytes,
     requirement_count: usize,
+    _guard: Option<Arc<dyn Any + Send + Sync>>,
 }
 
 #[derive(Clone, Debug)]
@@ -154,6 +158,11 @@ impl Submission {
     /// A session belongs to the client of its first submission.
     pub fn with_client(self, client: ClientId) -> Self {
         Self { client, ..self }
+    }
+
+    /// `guard` is dropped once no message of this submission waits for a batch.
+    pub fn with_guard(self, guard: impl Any + Send + Sync) -> Self {
+        Self { _guard: Some(Arc::new(guard)), ..self }
     }
 
     pub fn message_count(&self) -> usize {
