@@ -19,6 +19,7 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [stalled-disk](stalled-disk.md) | Subscribers read from memory what `q` peers have reported, and a start waits for `q-1` replies |
 | [sending-before-sync](sending-before-sync.md) | Own batches leave unsynced, for a reopened chain after each crash |
 | [sender-window](sender-window.md) | The window follows a minimum budget that the committee agrees on, and the share of the disk follows the traffic. |
+| [leaving-a-lagging-node](leaving-a-lagging-node.md) | A producer with late receipts polls its node, and moves if only that node is behind |
 | [report-latency](report-latency.md) | Central nodes no longer wait longer, because their reports are now critical |
 | [membership](membership.md) | Epochs without an agreed cut; seals beside early showing, with [all searches](membership-searches.md) |
 | [retirement](retirement.md) | The firms retire old keys once every voter is ready; `f+1` endorsements then replace them |

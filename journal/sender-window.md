@@ -49,3 +49,21 @@ The old build had no limit on its share, which flatters it.
 With twice the load for 4 s on unequal machines that cannot carry it, the median node's worst second fell from 5,065 to 4,084 ms, and the last node's did not change.
 
 **Wrong guess.** Intervals of 300 ms seemed an easy way to get slow receipts. Both builds then stopped at 13,000/s, which was the simulated publisher's queue per interval.
+
+## The large window is harmful under a common overload
+
+A drain test failed one change later, and the cause was this one. With 16 nodes that all lack the CPU for a burst of 3 s, the larger window only moved the backlog from the publishers into
+the slow nodes, which then dropped and pulled batches again. A sender now uses only `window_bytes` while more than `f` nodes report a lag (C2). Liars need one honest lagging node to cause that.
+
+| Worst second's p99 in s, seeds 1 to 4 | Last node | Median node |
+|---|---|---|
+| The old window | 8.4; 7.1; 8.0; 9.1 | 6.7; 5.9; 7.1; 8.1 |
+| The large window | 10.4; 8.9; 7.9; 9.8 | 8.1; 6.1; 7.2; 8.0 |
+| Only while at most `f` nodes lag | 8.6; 7.3; 7.9; 9.3 | 7.0; 5.7; 6.9; 7.3 |
+
+The last two rows also have B12. So the window does not help a burst that most machines cannot carry.
+
+## The quota of a stream
+
+A message counted in full until its receipt, although its payload leaves the queue with its batch. It now keeps an eighth, so one stream can fill the largest window. A test has 48 MiB in flight on one stream.
+Its effect on latency was not measured.
