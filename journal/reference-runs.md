@@ -132,14 +132,7 @@ after every message had completed, but before its final records (*).
 
 All three runs drained. The one with liars took 61 s for 40 s of load, and 5fc7d67 was not run beside it.
 
-## Set 6: the sender's window, and sending before the sync
-
-1. With the larger window, B12 and the cheaper backlog, is the last subscriber better than at 5fc7d67 on the same machines?
-2. Does `poll_idle_cores` lower the steal of the most starved machines? No other machine has such a hypervisor.
-3. Do the burst and the 21 liars now stay within the window?
-4. How long does a change of the committee pause the publishers?
-
-## What stands in the way
+### What stood in the way after set 5
 
 1. **The cost per message on a starved machine.** It needs about a third less, and the node costs what it did at 5fc7d67 ([node-cost](node-cost.md)).
 2. **The window of one sender.** 21 MiB per receipt time is 12 MB/s at 1.9 s and 6 MB/s at 3.5 s, and node 0 is offered 43 and 21 MB/s in the burst and
@@ -149,3 +142,65 @@ All three runs drained. The one with liars took 61 s for 40 s of load, and 5fc7d
 5. **Disks that stall for over 2.5 s,** which is what B11's 256 MiB cover at this load.
 
 A comparison of the last subscriber needs many more runs than one pair, or the same starvation in each.
+
+## Set 6: the sender's window, and sending before the sync
+
+1. With the larger window, B12 and the cheaper backlog, is the last subscriber better than at 5fc7d67 on the same machines?
+2. Does `poll_idle_cores` lower the steal of the most starved machines? No other machine has such a hypervisor.
+3. Do the burst and the 21 liars now stay within the window?
+4. How long does a change of the committee pause the publishers?
+
+The build was 40cba79 with two changes that were merged later: B12 as the default, and the first part of the changes to subscriptions beside liars.
+Producers did not yet leave a lagging node. The runs are in their order, and took 101 core-hours. All drained, and none had a violation. My time limit stopped
+the first null run, so the limit comes from one at the end.
+
+| 50,000/s | First 70 s | Next 40 s | Receipt p50 | Node cores | Highest steal |
+|---|---|---|---|---|---|
+| Defaults | 652; 734; 1,522 | 577; 611; 1,488 | 377 | 0.76 | 1.6; 2.1 |
+| `poll_idle_cores` | 675; 741; 3,646 | 463; 520; 1,270 | 379 | 0.80 | 1.1; 1.4 |
+| 5fc7d67, clients on TCP | 2,444; 2,551; 11,070 | 5,401; 5,426; 12,150 | 476 | 0.70 | 2.0; 1.8 |
+| `poll_idle_cores` | 854; 986; 2,620 | 456; 491; 654 | 374 | 0.78 | 1.0; 1.0 |
+| Defaults | 445; 496; 585 | 608; 622; 659 | 365 | 0.74 | 0.9; 1.3 |
+| Limit, one null run | | 293; 314; 1,129 | | | |
+
+- **Both runs with the defaults were within twice the limit at the last subscriber, and below a seventh of 5fc7d67.** That is two runs against one, on a milder
+  set than the last two. In the run of 5fc7d67, the machine of node 2, a busy sender, lost 1.8 cores throughout. It lost 1.2 to 1.4 in the first run and 0.3 in the last.
+- **Polling is undecided.** It was better in the steady phase and worse in the first pass, in both pairs, and the last run had little steal without it.
+- **Most of the median subscriber's p99 lies before the batch.** In the last run, the median node had confirmed 99% of the sampled batches 352 ms after their creation.
+- The first run and the two with polling had 1, 1 and 7 failovers without a fault, and one had a refusal `RECOVERING`. In the first two they were in the first 2 s.
+
+| Last run, steady: p50 / p99 of 423 batches | Half | 90% | Last |
+|---|---|---|---|
+| Stored | 94 / 127 | 156 / 257 | 179 / 342 |
+| Acked | 108 / 141 | 167 / 288 | 196 / 383 |
+| Delivered | 230 / 278 | 275 / 328 | 293 / 391 |
+| Confirmed | 305 / 352 | 331 / 389 | 355 / 464 |
+
+| Cores, of 4, in the first run, steady | Median machine | That of the last subscriber |
+|---|---|---|
+| Node: workers; gRPC; log; maintenance | 0.53; 0.10; 0.09; 0.02 | 0.59; 0.21; 0.10; 0.03 |
+| Clients | 0.15 | 0.31 |
+| Interrupts; kernel threads and the tunnel | 0.20; 0.64 | 0.20; 0.47 |
+| Idle while waiting for the disk; otherwise | 0.11; 1.70 | 0.08; 0.57 |
+| Steal | 0.19 | 1.38 |
+| Node threads that wait for a core | 0.30 | 1.31 |
+
+| Faults, on an empty disk | p99 | Receipt p50 | Highest steal |
+|---|---|---|---|
+| 100/s, before the jump | 620; 645; 657 | 341 | 2.3 |
+| The first second of 50,000/s | 645; 703; 1,125 | 445 | 2.2 |
+| 100,000/s for 10 s | 12,820; 12,840; 15,840 | 1,446 | 2.6 |
+| 5 to 20 s after that | 9,387; 9,417; 9,582 | 382 | 1.8 |
+| 21 liars, from 10 to 40 s | 5,871; 6,000; 7,321 | 1,403 | 2.3 |
+| The 5 s around a change of limits | 600; 676; 2,593 | 396 | 2.6 |
+| The 5 s around a retirement of keys | 537; 567; 744 | 379 | 2.1 |
+
+The receipts' p99 was 660 and 597 ms around the two changes, against 506 to 773 ms in that run's other phases. The burst had 20 refusals `OVERLOADED`, and the run with liars 17.
+The burst's load was complete 1.6 s after its end, which was 20 s after the burst. No node exceeded 753 MiB.
+
+## What stands in the way
+
+1. **Messages that wait before their batch.** They add up to 250 ms to everyone's p99, and are all of the burst's 9 s after the receipts' median has recovered.
+2. **A starved machine.** The node's [cost](catch-up-cost.md) has hardly fallen, so a machine that loses 2.4 cores for long would still fall behind, as in set 5.
+   Beside 21 liars every quorum needs it.
+3. **Disks that stall for over 2.5 s,** which is what B11's 256 MiB cover at this load.
