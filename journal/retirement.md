@@ -65,6 +65,16 @@ A wrong guess: readiness in spite of evidence was expected to fail with a liar a
 The model assumes M6's cover and one set of voters. Openings, ranges and auditors have only directed tests. Of 350 simulator seeds that change members, 46 retired epochs and 6 needed
 endorsements; none failed. The simulator forges nothing with old keys.
 
+`mutate.py` has 26 mutants of these rules. One survived at first, because only a learner's endorsement needs that clause; its test now has one.
+
+## Cost
+
+8 nodes in 4 emulated regions, release binaries on 4 cores of a machine at a load average of 70 to 120, so the figures are noisy. A node lost its disk with about 180 MB to replay,
+and was current after 2.2 and 3.7 s without a retirement, and 3.5 s with one. The three other runs ended before it was current. Two changes in a phase raised its worst latency from
+212 to 304 ms and from 291 to 414 ms in the two quietest runs.
+
+A review found that a liar could replay genuine certificates to cause `n` look-ups each, and so displace the endorsements that a node was waiting for. A peer's slot now stays taken for 500 ms.
+
 ## Limits
 
 - A node that does not know of the retirement trusts the old keys, even for a forged succession. Only a newer committee file prevents that.

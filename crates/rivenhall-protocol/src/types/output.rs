@@ -234,7 +234,7 @@ pub enum Phase {
     Active,
     /// M11
     #[error(
-        "the node is a learner, which delivers and does not publish; the firms must promote it"
+        "the node is a learner, which delivers and does not publish; use a voter, or have the firms promote it unless it is an observer"
     )]
     Learner,
     #[error("the firms have removed the node from the committee; stop it")]

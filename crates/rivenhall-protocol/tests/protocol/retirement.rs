@@ -169,6 +169,30 @@ fn m8_range_and_proof_of_a_shard_wait_for_endorsements() {
 }
 
 #[test]
+fn m8_replayed_certificates_cause_requests_at_a_limited_rate_and_displace_no_other() {
+    let genesis = create_governed_fixture(4, 1);
+    let latest = genesis.decide_change(change_window(64)).1.decide_change(retire_epochs()).1;
+    let (needed, replayed) = (genesis.create_chain(1, 1, "a"), genesis.create_chain(2, 300, "b"));
+    let mut node = Node::new(&latest, 0);
+    node.handle_frame(1, &genesis.sign_certificate(&needed, 1..4));
+    for batch in replayed.chunks(1) {
+        node.handle_frame(3, &genesis.sign_certificate(batch, 1..4));
+        (2..4).for_each(|it| node.handle_frame(it, &endorse_batch(&latest, it, &batch[0])));
+    }
+    let requests = node.sent.iter().filter(|(_, message)| {
+        matches!(message, PeerMessage::Governance(it) if matches!(**it, GovernanceMessage::EndorsementRequest(_)))
+    });
+    assert_eq!(requests.count(), 3 * (1 + 32));
+    node.run_for(MILLISECOND);
+    for batch in &replayed {
+        node.replica.poll_endorsements(node.now, EndorsementRequest::from(&*batch.header));
+    }
+    (1..3).for_each(|it| node.handle_frame(it, &endorse_batch(&latest, it, &needed[0])));
+    node.receive_batches(&needed);
+    assert_eq!(node.list_delivered(), [(1, 1)]);
+}
+
+#[test]
 fn m8_opening_with_retired_reports_drops_no_acked_batch_unless_it_is_certified() {
     let genesis = create_governed_fixture(4, 1);
     let latest = genesis.decide_change(change_window(64)).1.decide_change(retire_epochs()).1;

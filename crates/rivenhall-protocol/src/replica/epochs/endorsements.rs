@@ -38,9 +38,10 @@ struct Collection {
 #[derive(Clone, Debug)]
 struct HeldMessage {
     peer: NodeId,
-    message: PeerMessage,
+    /// `None` once it is endorsed. It still counts for a request interval, or a peer could cause requests at any rate.
+    message: Option<PeerMessage>,
     header_digest: Digest,
-    expires_at: Duration,
+    received_at: Duration,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -81,9 +82,9 @@ impl Endorser {
         if held_count < (MAX_HELD_COUNT / committee.size()).max(2) {
             self.held.push(HeldMessage {
                 peer,
-                message,
+                message: Some(message),
                 header_digest,
-                expires_at: now + HOLD_TIMEOUT,
+                received_at: now,
             });
             self.request_endorsements(now, request, state, outbox);
         }
@@ -97,11 +98,17 @@ impl Endorser {
         committee: &Committee,
     ) -> Vec<(NodeId, PeerMessage)> {
         let mut held = std::mem::take(&mut self.held);
-        let endorsed = held
-            .extract_if(.., |it| self.get_endorsements(it.header_digest, committee).is_some())
-            .map(|it| (it.peer, it.message))
+        let endorsed = (held.iter_mut())
+            .filter_map(|it| {
+                let is_endorsed =
+                    |_: &mut _| self.get_endorsements(it.header_digest, committee).is_some();
+                Some((it.peer, it.message.take_if(is_endorsed)?))
+            })
             .collect();
-        held.retain(|it| now < it.expires_at);
+        held.retain(|it| {
+            now < it.received_at
+                + if it.message.is_some() { HOLD_TIMEOUT } else { REQUEST_INTERVAL }
+        });
         self.held = held;
         endorsed
     }
@@ -131,9 +138,10 @@ impl Endorser {
             return;
         }
         let by_signer = self.collections.remove(&request.header_digest).map(|it| it.by_signer);
+        let is_awaited = |digest| self.held.iter().any(|it| it.header_digest == digest);
         if self.collections.len() >= MAX_REQUEST_COUNT
-            && let Some((&oldest, _)) =
-                self.collections.iter().min_by_key(|(_, it)| it.requested_at)
+            && let others = self.collections.iter().filter(|&(&digest, _)| !is_awaited(digest))
+            && let Some((&oldest, _)) = others.min_by_key(|(_, it)| it.requested_at)
         {
             self.collections.remove(&oldest);
         }
