@@ -35,3 +35,8 @@ The move itself delays the subscribers, whom B12 had shielded from that disk. Wi
 was spoiled by other load.
 
 Subscribers needed no change by reading: a node that is 3 s behind is not ready, and they leave it after 1 s more for a ready sibling. One that stays less than 3 s behind keeps them.
+
+## The slow tail of `producer-failover.toml`
+
+One run at a load average of 78 passed, with a receipt p99 of 4.8 s. From 46 s to the end, each second's p99 stayed at 10 to 17 s, also while all nodes were current. The likely cause is the scenario: its 12
+short-lived publishers send 2% of the messages, each only after the previous receipt. That is 2.5 a second at a receipt time of about 0.4 s, so the backlog of a fault never drains, and counts from the intended time.

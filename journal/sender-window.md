@@ -29,8 +29,9 @@ A node that recovers must store whatever any honest peer has acked (S4, S5). `f`
 | **A minimum budget that the committee agrees on** | Built, as `limits.min_disk_budget_bytes`. All nodes compute the same window, and a node with less does not start. |
 
 - Runs and requirements stay in memory, so they still count against `window_bytes`. What liars can pin in memory is unchanged.
-- The share of the disk concerns only honest senders, so there a local estimate suffices: a chain's part of the last deliveries, which fill up to an eighth of the capacity. A
-  recovering node has that much more quota.
+- No recovery depends on a peer's share of the disk, so there a local estimate suffices: a chain's part of the last deliveries, which fill up to an eighth of the capacity. A
+  recovering node has that much more quota. A review found that liars could earn and pin such shares in turn, 17/32 of the capacity at 16 nodes. They now end at 12/32 for all chains together.
+  Liars that fill that much leave a busy sender its equal share.
 - A released committee keeps its digest and its window until it changes the limit. The testbed uses the smallest budget of a scenario: 137 MiB at 64 nodes, 34 at 256, 7 at 1,000.
 
 ## Measurements
@@ -67,3 +68,16 @@ The last two rows also have B12. So the window does not help a burst that most m
 
 A message counted in full until its receipt, although its payload leaves the queue with its batch. It now keeps an eighth, so one stream can fill the largest window. A test has 48 MiB in flight on one stream.
 Its effect on latency was not measured.
+
+## The burst on 64 machines is limited by C2, not by the window
+
+With the large window and B12, 10 s at 100,000/s still gave a p99 of 12.8 s at every subscriber, and 9.4 s in the 5 to 20 s after it, while the receipt's p50 was back at 382 ms. One run.
+
+- During the burst, 18 to 37 nodes lagged by 100 ms or more in every second but the first two. The total limit takes the whole deficit from the heaviest firms, so node 0 got a backlog of about 12 s.
+- Its drain then exceeds its usual share, so it counts as a flood, which is limited while any node lags. Node 35 had lost 2.6 cores, and lagged by 5 to 7 s until 10 s after the burst.
+- All 64 nodes logged the throttle's warning, node 0 from 5 s into the burst until 21 s after it. The 20 `OVERLOADED` refusals fit its rule for a backlog of 3 s.
+- By the rule's constants, that firm may then send 1.76 times its usual load. The slowest messages drained at 1.5 times until node 35 was current, and then at 2.5 times.
+
+That the slowest messages are those of node 0 is inferred from the rates; the report has no latency by sender. So the earlier arithmetic about the window explained at most a part of the 14 s.
+
+Not built: ignoring a node's lag above 3 s in the flood limit, as for a subscriber; and not counting a firm as flooding while it drains what the total limit has held back.

@@ -534,6 +534,39 @@ fn b2_share_of_a_busy_sender_follows_its_deliveries_and_falls_with_those_of_othe
 }
 
 #[test]
+fn r4_liars_that_earn_shares_in_turn_pin_no_more_than_the_quotas() {
+    const BUDGET_BYTES: u64 = 16 << 20;
+    let limits = Limits {
+        max_payload_bytes: 30_000,
+        max_batch_bytes: 100_000,
+        range_bytes: 1 << 14,
+        window_batches: 128,
+        window_bytes: 1 << 19,
+        min_disk_budget_bytes: BUDGET_BYTES,
+        ..Limits::default()
+    };
+    let (fixture, payload) = (Fixture::with_limits(16, 1, limits), "x".repeat(25_000));
+    let mut node = Node::new(&fixture, 0);
+    for liar in 1..=5 {
+        // The first one fills the common quota.
+        let (chain, earned_count) =
+            (fixture.create_chain(liar, 200, &payload), 70 * usize::from(liar > 1));
+        for (index, batch) in chain.into_iter().enumerate() {
+            report_budget(&mut node, BUDGET_BYTES);
+            match index < earned_count {
+                true => node.receive_certified_batches(&[batch]),
+                false => node.receive_frame(liar, &batch),
+            }
+        }
+    }
+    let usages = (1..=5).map(|liar| node.replica.status_view().get_buffer_usage(NodeId(liar)));
+    let pinned_bytes: usize = usages.map(|usage| usage.pending_bytes).sum();
+    // The common and the recent quota, and five equal shares with one more batch each.
+    let unit_bytes = BUDGET_BYTES as usize / 32 * 29 / 32;
+    assert!(pinned_bytes <= 12 * unit_bytes + 5 * (unit_bytes / 2 + 26_000), "{pinned_bytes}");
+}
+
+#[test]
 fn s5_opening_is_stored_although_its_parent_outweighs_the_pending_limit() {
     let fixture = Fixture::with_byte_window();
     let producers = Vec::from_iter((0..400).map(|index| format!("p{index}")));

@@ -48,6 +48,7 @@ const MAX_PROOF_RESERVE: u64 = PRESSURE_LIMIT - PUBLISH_LIMIT - 1;
 /// as much again in equal shares per chain, so that liars cannot take an honest chain's space (R4).
 const PENDING_QUOTA: u64 = 8;
 /// A busy chain's share is instead its part of the last deliveries, which fill at most this much.
+/// Those shares extend [`PENDING_QUOTA`] by as much.
 const RECENT_QUOTA: u64 = 4;
 /// S4, S5: no delivery makes space for superseded batches until their chain's opening is stored. With
 /// them, undelivered batches may fill this much, which still leaves space for publishes.
@@ -392,9 +393,15 @@ impl DiskSpace {
     fn is_within_share(&self, sender: NodeId, state: &DurableState) -> bool {
         let quota_bytes = (self.usage.get_unit_bytes() * PENDING_QUOTA) as usize;
         let pending_bytes = state.get_chain(sender).pending_bytes();
+        // R4: liars could earn a recent share in turn, and each leave it undelivered.
+        let has_recent_quota = || {
+            let total_bytes: usize = state.chains().iter().map(|it| it.pending_bytes()).sum();
+            (total_bytes as u64) < self.usage.get_unit_bytes() * (PENDING_QUOTA + RECENT_QUOTA)
+        };
         pending_bytes <= quota_bytes / state.chains().len()
             || (self.recent_bytes.get(&sender) > Some(&(pending_bytes as u64))
-                && pending_bytes < state.committee().get_window_bytes())
+                && pending_bytes < state.committee().get_window_bytes()
+                && has_recent_quota())
     }
 
     fn is_within_quota(&self, sender: NodeId, state: &DurableState) -> bool {
