@@ -42,6 +42,7 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [signature-verification](signature-verification.md) | Tables in SIMD lanes against the library's batches, and a cache of valid signatures |
 | [simd-hashing](simd-hashing.md) | Standard BLAKE3, with different messages in the lanes |
 | [scale](scale.md) | Compressed acks in the log, the trials with 256 and 1,000 nodes, 64 nodes on one machine, and the limits at 10,000 |
+| [long-intervals](long-intervals.md) | The CPU of a node of 1,000, a collapse from equal phases and a short timeout, and many takeovers at once |
 | [scale-collapse](scale-collapse.md) | Why a lag feeds itself in a large committee, four designs compared, and the small fixes |
 | [dissemination](dissemination.md) | Pushes along fixed paths under a credit, and pulls: compared with the relays, and why its first version did not drain |
 | [ack-aggregation](ack-aggregation.md) | A prototype of regional multi-signatures, against all-to-all acks |
