@@ -60,3 +60,52 @@ The propagation floor is 275 ms. No null broadcast ran.
 1. Does `scale-1000.toml` drain with intervals of 1 s, where every earlier trial collapsed, and does it recover after a third are killed?
 2. Does a node start in under a minute and stay below 1 GiB with 999 real connections?
 3. How much of the core is left? If enough, do the default intervals hold?
+
+**Not run: no 1,000 machines were available.** The questions are open.
+
+## 400 machines of one core
+
+These took their place, at c6bae398 with the default intervals of 96 ms: one run of each scenario, for 73 core-hours. **Neither drained.** Their only violations are messages
+that had not arrived at the time limit. Every node was ready within 10 s, and took at most 770 MiB.
+
+| | `scale-400`: 4,000 x 512 B, one node per firm | The load and kills of `scale-1000`, two nodes per firm |
+|---|---|---|
+| Goal | A p50 of 360 ms | A p99 of 1.5 s, and 2.5 s after the kills |
+| Result | p50 1,679 ms at the median subscriber. p99 4,882 and 5,129 ms at half and 90%. One subscriber had not drained. | **Collapsed before the kills.** 38,198 of 273,378 messages were certified. |
+| Cores of the median machine: node; clients | 0.46; 0.03 | 0.28; 0.03 |
+| Interrupts; kernel threads and the tunnel | 0.06; 0.26 | 0.08; 0.36 |
+| Steal; idle | 0.14; 0.05 | 0.22; 0.02 |
+| Signatures a second, of 8,300 without a stretch | 2,314 | 574 |
+| Failovers of publishers | 0 | 3,474 |
+
+**A node gets a quarter to half of such a core.** I had assumed 0.1 of steal. By that, intervals of 1 s would probably not have carried 1,000 nodes either.
+
+### Why the second run collapsed
+
+From the nodes' counters. It was no storm of takeovers, which was the first guess: the surviving nodes started one in the whole run.
+
+| Nodes or events in all, at | 15 s | 27 s | 39 s, after the kills | 85 s |
+|---|---|---|---|---|
+| Congested | 273 | 245 | 33 | 1 |
+| Current | 346 | 247 | **0** | **0** |
+| Behind | 0 | 1 | 3 | 2 |
+| Tokens transferred | 875 | 1,377 | | |
+
+1. **The machines were saturated at 1,000 messages a second already.** The stretch cut the acks to about one per node and 1.2 s, but the machine still counted 8,000 to 10,000 TCP
+   segments a second inwards, under load as after it. Ticks (16 ms), rounds (96 ms) and probes (3 s) do not stretch. By their periods, the announcements of all acks to partners and
+   the rotating link are 146 writes a second, and the probes 133. Each goes to another peer, and costs the tunnel a packet and its acknowledgment.
+2. **Receipts took 10 s, so publishers moved between siblings.** Each move needs a transfer of the token, which takes a delivery, and can make the node probe all 399 peers. There
+   were 3.4 transfers per publisher in 27 s. With one node per firm nothing moved, and the intervals settled four times as short. The payloads differ too, so that is not proof.
+3. **After the kills, no node was current.** A node then needs a recent response from every survivor, and must deliver the highest claim within 1 s. Two or three survivors were behind, and
+   every quorum needed them. The counters do not say which condition failed. A node that is not current takes nothing over, so the killed nodes' publishers never continued.
+
+### What to change next
+
+None of this is built. In order:
+
+1. **Stretch the ticks and rounds with the interval.** `TimingConfig` is fixed at the start, from the unstretched one. Timeouts must then follow the peers' interval, not the node's own.
+2. **Announce acks to fewer peers.** The rotating link visits `n/64` peers a round with all versions. One peer a round, or only while an ack is overdue, removes most cold connections.
+3. **Let a publisher leave only for a sibling that is faster,** and back off by the receipt time that it has seen. Share one probe among all sessions that wait.
+4. **Scale the thresholds of C1 with the interval in force,** and let a node take over a disconnected sibling once it is itself within that lag.
+
+`scale_collapse` has no siblings and no clients, and charges 100 µs a write. Give it both, and the measured costs above, so that it shows this collapse first.
