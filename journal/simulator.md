@@ -251,3 +251,11 @@ where a node had [learned no epoch](checks-of-tokens-and-epochs.md) in two of fi
 | 25235 | A defect of the workload: its `name_quotas` left out the backlog's producer, so the eleventh name was rightly refused. | The quota counts that and the joiners' names. |
 
 `--member-changes` runs only the seeds in which nodes join or leave.
+
+| Code | Seeds of every kind | Seeds with `--member-changes` | Failed |
+|---|---|---|---|
+| The fixes of promotions and recoveries | 3,779 | 2,000 | 523, 2467 |
+| With the fix of openings | 1,000 | 2,219 | 10255 |
+| 1c2c2af7 | 1,046 | 1,698 | 25235 |
+| 39316e4c, with all these fixes | | 2,167 | None |
+| The code of d7377391, which sends before the sync | 1,046 | 943 | None |
