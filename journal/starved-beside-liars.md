@@ -51,7 +51,7 @@ topology where a test had shown it. With pauses and no liars, two seeds had 506 
 
 ## What failed
 
-The burst is `--nodes 32 --seconds 12 --fault-start 1 --fault-seconds 4 --burst-factor 2 --cores 1.9 --spread 0.33`. Its p99 was 612 ms in the 11th second before, and is 569.
+The burst is `--nodes 32 --seconds 12 --fault-start 1 --fault-seconds 4 --burst-factor 2 --cores 1.9 --spread 0.33`. Its p99 in the 11th second was 612 ms before, and 609 with the changes above.
 
 | Variant | Result |
 |---|---|
@@ -100,3 +100,37 @@ fullest. Other regions delivered those batches, and the neighbors' requests wait
 | A backlog's repairs subscribe too | 6,881; 6,942 | 550; 1,049 |
 
 The second change is not always a gain. In a run without loss, the two honest nodes of a distant region subscribed to more than one connection carries, took themselves for congested, and had 2.9 s instead of 1.9.
+
+## Against the goals
+
+One simulated run per row at c760eaf0, with the faults of [`measure_goals.sh`](../experiments/dissemination/measure_goals.sh): 64 nodes and 50,000 messages a second. Cells are the p99 in ms at the 90th percentile node.
+
+| Case | Goal | Worst second | Last second | Bytes across regions, last second |
+|---|---|---|---|---|
+| No fault | 450 | 379 | 376 | 7.7 |
+| A jump from idle, on new connections | 1,000 | 589 | 379 | 7.7 |
+| 0.1% loss; 1% | 500; 700 | 382; 383 | 365; 363 | 13.7; 17.3 |
+| 1 node paused for 3 s | Within 10% | **566** | 365 | 7.8 |
+| 21 silent; with 0.1% loss | 750; 1,000 | **1,246; 1,404** | 496; 499 | 5.6; 10.0 |
+| 21 dropping liars; with 0.1% loss | 750; 1,000 | **907**; 929 | 404; 405 | 10.3; 19.1 |
+| The same on all links of one node, without loss | 750 | **1,344** | 480 | 10.5 |
+| 21 liars that ack nothing | 750 | **1,370** | 519 | 8.0 |
+| The same beside starved machines and pauses | 750 | **1,681** | 703 | 7.3 |
+| 13 dropping liars, 0.05% loss, a region paused for 5 s: the last of the other nodes | 1,500 | 920 | 704 | 16.4 |
+
+The last node of that region is within 1 s for the messages of the 8th second after its return. Every worst second is at the onset of its fault.
+
+On the sixth set of machines, with the changes up to the exit for small batches, and a larger window for senders, 21 liars had a p99 of **6.0 s** and a receipt p50 of 1.4 s. Batches were stored at the median node
+within 481 ms at the 99th percentile, against 3,985, and delivered after 1,107 ms at the 50th, against 2,196. Sets differ, so this ranks nothing.
+
+## What stands in the way
+
+- **Starved nodes ack 0.3 to 1.2 s after they have stored a batch,** on that set. They wait for its dependencies. Probably others deliver those by a liar's certificate, which holds its withheld vote, and a congested node
+  requests a certificate only after 370 ms and its queue. The simulator's traces show such waits too. I did not change that delay.
+- **The onset of a fault** costs a timeout and a round trip, because one copy crosses regions.
+- **A congested node without an honest neighbor** keeps everyone at 1.1 to 2 s while every quorum needs it (32 nodes, seed 4). A node with liars on all links stays 2.4 s behind.
+- **These changes cost a common overload up to a second of draining.** In the burst's 11th second, two seeds have 901 and 788 ms, against 612 and 416 before. Beside dropping liars, 10.3 times the payload crosses regions instead of 9.4.
+- **The code grew:** 4,743 lines against 4,644 at 73f6dfe4, counted without unit tests over dissemination, the peer table, their timing and the link update. The lag verdict stays, because postponement, the vote on an epoch and remoteness read it.
+  The stretch stays too: with fixed intervals, the burst's last node ended at 577 and 1,308 ms, against 543 and 423.
+- **Duplicates inside a region** are 5% of the bytes on real machines. I delayed by one round the announcements of what an entry has pushed. On 16 real processes that saturated 5 cores, three alternating runs had 13.4, 7.2 and 6.6%,
+  against 5.3, 19.5 and 6.6% without it. Most nodes were congested, so that load cannot tell, and the change is dropped.
