@@ -78,6 +78,8 @@ Lost, old and empty disks (S1 to S7).
 - [old_disk_stops_firm](old_disk_stops_firm.md): one equivocation stops its firm's honest nodes (without a majority on one branch, until a seal)
 - [opening_exceeds_pending_limit](opening_exceeds_pending_limit.md): peers had no space for a recovered node's opening
 - [openings_fill_pending_limit](openings_fill_pending_limit.md): an outage left a chain closed for good
+- [retired_opening_blocks_entry](retired_opening_blocks_entry.md): one liar could stop the committee at a retirement
+- [retired_opening_blocks_voter](retired_opening_blocks_voter.md) (open)
 - [recovery_blames_healthy_node](recovery_blames_healthy_node.md): a recovered node blamed a healthy one
 - [recovery_exceeds_quota](recovery_exceeds_quota.md): superseded batches blocked the recovery of a small node
 - [restore_creates_evidence](restore_creates_evidence.md): a declared restore made an honest node an equivocator

@@ -32,19 +32,24 @@ impl DurableState {
         let is_covered = chain.evidence.is_none()
             && (acked_tip == chain.delivered_tip()
                 || next.is_some_and(|it| is_current(&it.header)));
-        // An opening may carry the reports of an earlier epoch than its own.
+        // An opening may carry the reports of an earlier epoch than its own. A stored one may be acked later.
         (is_covered || chain.delivered_header().is_some_and(is_current))
             && acked_tip.incarnation == chain.delivered_tip().incarnation
+            && chain.pending_openings().next().is_none()
     }
 
-    /// Whether the key of `signer` has lost its say over `chain`. That starts with the approval, so a
-    /// voter that has said that it is ready stays free of such statements. Before its entry (M6), a node may need them.
-    fn is_revoked(&self, signer: NodeId, chain: NodeId) -> bool {
-        let epoch = match self.is_retirement_approved() && !self.has_epoch_ended() {
+    /// The keys of earlier epochs are revoked. That starts with the approval, so a voter that has said
+    /// that it is ready stays free of their statements. Before its entry (M6), a node may need them.
+    fn get_first_trusted_epoch(&self) -> u64 {
+        match self.is_retirement_approved() && !self.has_epoch_ended() {
             true => self.committee.epoch(),
             false => self.committee.first_unretired_epoch(),
-        };
-        let committee = self.get_committee(epoch);
+        }
+    }
+
+    /// Whether the key of `signer` has lost its say over `chain`.
+    fn is_revoked(&self, signer: NodeId, chain: NodeId) -> bool {
+        let committee = self.get_committee(self.get_first_trusted_epoch());
         committee.is_removed(signer) && self.committee.get_seal(chain).is_none()
     }
 
@@ -80,8 +85,8 @@ impl DurableState {
     pub(crate) fn is_opening_revoked(&self, batch: &VerifiedBatch) -> bool {
         let header = batch.header();
         batch.opening.as_ref().is_some_and(|opening| {
-            let has_retired_reports =
-                opening.acks.iter().any(|ack| self.committee.is_retired(ack.statement.epoch));
+            let epoch = self.get_first_trusted_epoch();
+            let has_retired_reports = opening.acks.iter().any(|ack| ack.statement.epoch < epoch);
             (has_retired_reports || self.is_revoked(header.signer(), header.sender))
                 && !self.get_chain(header.sender).is_certified(header)
         })

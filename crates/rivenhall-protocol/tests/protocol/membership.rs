@@ -51,7 +51,7 @@ pub(crate) fn apply_change(cluster: &mut Cluster, change: Change, absent: &[usiz
 }
 
 /// The first three firms approve `change`, without waiting for the nodes `absent`.
-fn submit_with_absent(
+pub(crate) fn submit_with_absent(
     cluster: &mut Cluster,
     change: Change,
     absent: &[u16],

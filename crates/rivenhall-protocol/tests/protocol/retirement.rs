@@ -3,6 +3,7 @@
 use crate::harness::*;
 use crate::membership::{
     add_learner, apply_change, change_roles, publish_number, run_among, seal_chain,
+    submit_with_absent,
 };
 
 /// Its sibling is node 0.
@@ -293,6 +294,24 @@ fn m8_voter_is_not_ready_while_an_earlier_epoch_may_have_certified_more() {
         ]);
     };
     assert_eq!(list_blockers(&open_chain), 1);
+    // The node would ack these once it has delivered the dependency.
+    let parent = latest.draft_first(1).set_dependency(2, 1).sign();
+    let opening = latest.sign_opening(&genesis.create_handover(1, 1, &parent, &[1, 2, 3]), &parent);
+    assert_eq!(list_blockers(&|node| node.receive_batches([&parent, &opening])), 1);
+}
+
+#[test]
+fn m8_opening_that_was_buffered_before_the_approval_is_not_stored() {
+    let genesis = create_governed_fixture(4, 1);
+    let (_, latest) = genesis.decide_change(change_window(64));
+    let parent = latest.draft_first(1).sign();
+    let opening = latest.sign_opening(&genesis.create_handover(1, 1, &parent, &[1, 2, 3]), &parent);
+    let mut node = Node::new(&latest, 0);
+    node.receive_batches([&opening]);
+    let proposal = Proposal::new(&latest.committee, 0, Some(retire_epochs()));
+    submit_ballots(&mut node, &[approve_by_firms(&proposal, &[0, 1, 2])]).unwrap();
+    node.receive_batches([&parent]);
+    assert_eq!(node.get_member(1).stored_height, Height(1));
 }
 
 #[test]
@@ -353,4 +372,80 @@ fn m14_certificate_of_a_stale_epoch_needs_endorsements_of_an_epoch_that_is_not_s
     ] {
         assert!(matches!(verify(&endorsements, &latest), Err(CertificateError::Invalid(_))));
     }
+}
+
+#[test]
+fn m8_opening_that_reaches_one_ready_voter_blocks_no_entry() {
+    const LIAR: usize = 3;
+    let genesis = create_governed_fixture(4, 1);
+    let mut cluster = start_current_cluster(&genesis);
+    let parent = genesis.create_chain(3, 1, "a").remove(0);
+    let announcement = RecoveryMessage::Announcement(genesis.sign_announcement(3, 1));
+    for node in &mut cluster.nodes[..LIAR] {
+        node.receive_certified_batches(std::slice::from_ref(&parent));
+        node.handle_frame(3, &PeerMessage::Recovery(announcement.clone()));
+    }
+    run_among(&mut cluster, &[LIAR]);
+    apply_change(&mut cluster, change_window(64), &[LIAR]);
+    submit_with_absent(&mut cluster, retire_epochs(), &[3]).unwrap();
+    // Node 2 accepts, and learns of the succession last.
+    cluster.run_with_network(2 * SETTLING_TIME, |source, destination, message| {
+        let is_decisive = match message {
+            PeerMessage::Ack(ack) => {
+                ack.statement.is_final || ack.progress.status.vote.acceptance.is_some()
+            }
+            PeerMessage::Governance(it) => matches!(**it, GovernanceMessage::Succession(_)),
+            _ => false,
+        };
+        (source.max(destination) < LIAR && !(destination == 2 && is_decisive))
+            .then_some(MILLISECOND)
+    });
+    assert_eq!([0, 1, 2].map(|index| cluster.nodes[index].committee().epoch()), [2, 2, 1]);
+    cluster.nodes[2].receive_frame(3, &genesis.open_incarnation(1, &parent));
+    cluster.nodes[2].run_for(100 * MILLISECOND);
+    run_without(&mut cluster, LIAR, 10 * SECOND);
+    publish_number(&mut cluster, 0, 1, &[LIAR]);
+    assert_eq!(cluster.list_sequences(0)[..LIAR], [1; 3]);
+}
+
+/// Node 3 logs an opening (B12) that no peer gets, and is then absent during a retirement.
+fn create_cluster_with_unsent_opening() -> Cluster {
+    let mut cluster = start_current_cluster(&create_governed_fixture(4, 1));
+    publish_number(&mut cluster, 3, 1, &[]);
+    cluster.nodes[3].restart_replica(Restart::Replay);
+    cluster.run_with_network(3 * SECOND, |source, _, message| {
+        (source != 3 || !matches!(message, PeerMessage::Batch(_))).then_some(MILLISECOND)
+    });
+    let heights = cluster.nodes.iter().map(|node| node.get_member(3).stored_height.0);
+    assert_eq!(Vec::from_iter(heights), [1, 1, 1, 2]);
+    apply_change(&mut cluster, change_window(64), &[3]);
+    submit_with_absent(&mut cluster, retire_epochs(), &[3]).unwrap();
+    run_among(&mut cluster, &[3]);
+    assert_eq!(cluster.list_epochs(), [2, 2, 2, 0]);
+    cluster.nodes[3].restart_replica(Restart::Replay);
+    cluster.run_for(20 * SECOND);
+    cluster
+}
+
+fn assert_absent_voter_publishes(cluster: &mut Cluster) {
+    cluster.nodes[3].submit_numbers(2, 2..=2, "b");
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.list_sequences(3), [2; 4], "the chain stays closed");
+}
+
+/// An open bug: `journal/bugs/retired_opening_blocks_voter.md`.
+#[test]
+#[should_panic(expected = "the chain stays closed")]
+fn m8_absent_voter_with_a_retired_opening_publishes() {
+    assert_absent_voter_publishes(&mut create_cluster_with_unsent_opening());
+}
+
+#[test]
+fn m8_absent_voter_with_a_retired_opening_publishes_after_a_recovery() {
+    let mut cluster = create_cluster_with_unsent_opening();
+    cluster.nodes[3].has_scripted_checks = false;
+    cluster.nodes[3].restore_disk(usize::MAX, true);
+    (0..3).for_each(|index| cluster.nodes[index].replica.handle_connected(NodeId(3)));
+    cluster.run_for(20 * SECOND);
+    assert_absent_voter_publishes(&mut cluster);
 }

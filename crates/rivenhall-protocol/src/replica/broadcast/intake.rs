@@ -188,6 +188,8 @@ impl Intake {
             && let Some(batch) = buffer.remove(height)
             && chain.is_extended_by(batch.header())
             && !misstates_parent(&batch, chain)
+            // M8: it may have been buffered before the approval.
+            && !state.is_opening_revoked(&batch)
             && !self.lineages[sender.index()].is_abandoned(batch.header(), chain)
         {
             if batch.header().validate_link(chain.stored_header()).is_err() {
