@@ -119,4 +119,5 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [held-space-shares](held-space-shares.md) | A dynamic threshold for each firm, on the compacted size |
 | [retention-forecast](retention-forecast.md) | A budget that follows the volume, and the time until publishing stops |
 | [checks-of-changed-tests](checks-of-changed-tests.md) | Which tests became weaker with tokens, epochs and the new dissemination, and what would restore them |
+| [checks-of-keys-and-sending](checks-of-keys-and-sending.md) | An independent reading of retirement, seals, B12, the window and headers: two hangs |
 | [checks-of-commits](checks-of-commits.md) | An independent reading of overlapping commits: two defects of the start, and the changed tests |

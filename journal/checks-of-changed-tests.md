@@ -53,3 +53,40 @@ Four more known-bug scripts were deleted instead of kept as regression tests. Di
 New tests, except `lying_links.rs` and `scale.rs`. Unit tests inside `src/`, except those of `pool.rs`, the client's window and the testbed's checker. `encodings.txt` and
 `tests/released/generate.py`. The confirmation model. The simulator's liars, network, TCP and cost models, which can change a test's workload without changing the test.
 Of `clearance.rs` and `tokens.rs` I read mostly the names, and of the deleted scripts only their journal entries.
+
+## From 73f6dfe4 to d7377391
+
+Another model, which had written none of these changes, read every hunk that removes a line from a test, a simulator check, a scenario or a mutant, and the short additions. It ran no old form.
+No mutant and no failed seed was deleted, and no check of agreement, order or one content per number became weaker.
+
+### The two restored tests
+
+| File | Verdict |
+|---|---|
+| `cli/evidence.rs` | Restored. Each node has stored the liar's batch before a later message is published, and has shown that message before the assertion. |
+| `protocol/slow_links.rs` | Stricter for the round trip of 2.2 s, which was expected to fail. The saturated uplink has the same load and limit, counts receipts instead of deliveries, and also runs on the sibling. But it accepts any refusal of the bulk producer, where only `Overloaded` passed, and any number of aborted streams. Assert the reason, and limit the aborts. The three tests of floods have no successor. |
+
+### Weaker
+
+| File | Old | New | What would restore it |
+|---|---|---|---|
+| `scenarios/scale-1000.toml` | The default intervals, and the limit of 2,500 ms from 10 s after the kills, for 8 s | Intervals of 1 s, with which the unchanged limit of 1,500 ms cannot be met. The last phase has 20 s. It no longer tests the defaults. | A second scenario with the defaults |
+| `scenarios/scale-256.toml` | The limit applied from second 26. | From second 65, after the log's first pass | A limit for the first pass |
+| `checks/memory.rs` | Pending weight within twice `window_bytes` | Within twice the window, which is up to eight times that. Nothing checks the part that stays in memory; one directed test does. | Also limit the summaries' weight to twice `window_bytes` and a batch. |
+| `checks/answers.rs` | `MessageCertificate::verify` | `CertificateVerifier`, which is the old check but skips M14. No seed verifies an endorsed certificate. | Require that `verify` fails exactly if the epoch is stale. |
+| `faults/members.rs`, `faults/governance.rs` | The nodes alone had to finish a change without a seal. | Operators repeat a succession that no honest voter has kept, with the change that the simulator knows, and retry a retirement. So a retirement that nodes cannot finish fails no seed. | Repeat only what a report names, and limit the retries of a retirement. |
+| `protocol/sessions.rs`, `limits.rs`, `takeovers.rs`, `sending.rs` | Four tests restarted after a power loss. | After a planned stop, which was needed for B12. `stalled_disk.rs` covers one header per height after a power loss. I saw no such successor for the retry of an undelivered number (D1), the expiry time, or a batch that a handover has dropped (S2). | Run those three after a power loss too, in a cluster that lets the chain reopen. |
+| `machine.rs` of the simulator | Two thirds of the runs synced each batch first. | None, although committees above 256 nodes always do. Only first batches and planned stops take that path. | Draw the limit of 256 per seed. |
+| `storage/shards.rs`, `collect_batches` | Every logged batch | Without openings, so their shards are not compared | Omit only the openings after the comparison's start. |
+| `scenarios/reconfiguration.toml` | A drain of 15 s | 30 s, with regions, liars and two disk losses | 15 s, if it passes |
+| `protocol/retention.rs` | A recovering node stored 9 batches of a chain. | 14, which is the intended larger quota | Nothing, but no test limits what liars pin [through their shares](checks-of-keys-and-sending.md#findings). |
+
+### As strict, or stricter
+
+- `forks.rs` turned a known bug into a test of the seal, and still asserts the stop before it. `acking.rs` has the same expectation under a larger window.
+- `cli/freshness.rs` expects the stalled node's own ID and a duplicate, as B12 implies. It still needs the sibling's answer, but no longer shows that the sibling can send a new message.
+- The simulator checks P4 when an unsynced batch leaves, which closes half of the row on `checks/shown.rs` above. Its name quota rose by three for names that it had not counted.
+- `scale.rs` lost only the test of the deleted second path. The simulator of large committees now has disks of 6 GiB instead of 1 TiB.
+- `membership.rs` names an absent learner where the promotion now waits. `governance.rs` expects another error for a reused key. The Python tests wait until a paused process has stopped.
+
+Not read: new tests, long additions to existing files, the models' own changes, and the end of the longest hunks of `mutations.toml`.
