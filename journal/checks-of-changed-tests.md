@@ -79,7 +79,7 @@ No mutant and no failed seed was deleted, and no check of agreement, order or on
 | `machine.rs` of the simulator | Two thirds of the runs synced each batch first. | None, although committees above 256 nodes always do. Only first batches and planned stops take that path. | Draw the limit of 256 per seed. |
 | `storage/shards.rs`, `collect_batches` | Every logged batch | Without openings, so their shards are not compared | Omit only the openings after the comparison's start. |
 | `scenarios/reconfiguration.toml` | A drain of 15 s | 30 s, with regions, liars and two disk losses | 15 s, if it passes |
-| `protocol/retention.rs` | A recovering node stored 9 batches of a chain. | 14, which is the intended larger quota | Nothing, but no test limits what liars pin [through their shares](checks-of-keys-and-sending.md#findings). |
+| `protocol/retention.rs` | A recovering node stored 9 batches of a chain. | 14, which is the intended larger quota | Nothing. What liars pin [through their shares](checks-of-keys-and-sending.md#findings) had no limit in any test. |
 
 ### As strict, or stricter
 

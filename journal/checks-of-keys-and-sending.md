@@ -12,14 +12,13 @@ It found no wrong answer and no lost message. It found two hangs, both where [re
 |---|---|---|
 | [One liar stops the whole committee at a retirement](bugs/retired_opening_blocks_entry.md). | A test | Fixed by the checker, so that fix has had no independent check. |
 | [A voter that was absent in a retirement never publishes again](bugs/retired_opening_blocks_voter.md). | A test, and two controls | Open. `--restored` ends it. |
-| Liars earn a larger share of the disk one after the other, and pin it. | Measured, below | Bounded by their windows |
-| Replayed certificates of a retired epoch each cost `n` look-ups and signatures, and 256 of them evict the endorsements that a node is collecting for its catch-up. | Reading | Reported to the author |
+| Liars earn a larger share of the disk one after the other, and pin it. | Measured, below | Fixed in 20f7129e, which I only read. Liars that fill that quota still take a busy sender's larger share away. |
+| Replayed certificates of a retired epoch each cost `n` look-ups and signatures, and 256 of them evict the endorsements that a node is collecting for its catch-up. | Reading | Fixed in 88fc8c1b, which I only read |
 | At 1,000 nodes, a node asks 4 signers of unproven claims every 4 s. Beside 333 false claims, one turn takes 5.5 minutes. | Computed | A delay, and only if the pushed proof was missed |
 | A lying sibling can put the year 9999 into a handover. Timestamps never fall, so the honest node's messages keep that one for good. | Reading | No rule and no search uses the timestamp. An opening could be required to keep its parent's. |
-| A running node accepts a `min_disk_budget_bytes` above its own budget, and then refuses its next start. | Reading | The error names the cause. |
 
-**The share of the disk.** [The window's design](sender-window.md) says that this share concerns only honest senders. But `is_within_quota` grants it to every chain, and a pinned batch stays when the share
-falls. One replica of 16 had a budget of 64 MiB. Five liars each sent it 200 batches of 100 kB in turn:
+**The share of the disk.** [The window's design](sender-window.md) said that this share concerned only honest senders. But `is_within_quota` granted it to every chain, and a pinned batch stayed when the share
+fell. One replica of 16 had a budget of 64 MiB. Five liars each sent it 200 batches of 100 kB in turn:
 
 | Certified batches of each later liar | Undelivered batches stored, by liar | Part of the capacity |
 |---|---|---|
@@ -45,4 +44,4 @@ superseded chain then has only its share. The test had no report of held bytes, 
 ## Not read
 
 Private messages and the key directory, look-ups and `--exec`, PKCS #11, dissemination, the rewritten tally and confirmation queue, the storage side of compaction and of `FindHeader`, the archive of a predecessor,
-protocol versions in the handshake, the models, the producer's retry path, and the search for legacy copies. No released certificate was verified for this check, and no real process was run.
+protocol versions in the handshake, the models, most of the producer's retry path, and the search for legacy copies. No released certificate was verified for this check, and no real process was run.
