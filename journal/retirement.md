@@ -79,6 +79,8 @@ A review found that a liar could replay genuine certificates to cause `n` look-u
 
 - A node that does not know of the retirement trusts the old keys, even for a forged succession. Only a newer committee file prevents that.
 - A liar with a removed key can block each attempt, by giving one voter a statement just before the approval. The firms must remove that liar.
+- The model has no openings, and the first version ignored one with earlier reports only from the succession on. A review showed that one liar could then stop every entry.
+  They are now refused from the approval on. A node that is not asked can still ack one, and does not halt for it: a pending batch does not record its reports' epoch.
 - A retired range needs `f+1` holders to endorse it, and only `k` to rebuild it.
 
 ## The archive of a replaced node
