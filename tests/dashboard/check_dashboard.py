@@ -9,6 +9,7 @@ import re
 import shutil
 import signal
 import subprocess
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -103,8 +104,13 @@ def check_stalled_disk(page: Page, deployment: Deployment) -> None:
     subprocess.run(["cc", "-shared", "-fPIC", source, "-o", library], check=True)
     deployment.kill_node(0)
     deployment.start_node(0, LD_PRELOAD=str(library), STALL_SYNC_PATH=str(stall_file))
-    deployment.publish_lines(1)
+    is_ready = "() => fetch('readyz').then((response) => response.ok, () => false)"
+    deadline = time.monotonic() + HANG_TIMEOUT_S
+    while not page.evaluate(is_ready):
+        assert time.monotonic() < deadline, f"node 0 is not ready after {HANG_TIMEOUT_S} s"
+        time.sleep(0.1)
     stall_file.touch()
+    # Only the first batch of a process waits for its sync (B12).
     # Node 0 accepts the message. After a failover, the sibling's handover would drop its batch.
     with suppress(subprocess.CalledProcessError):
         deployment.run_command("publish --profile=node-0/client.toml --subject=test --timeout=2s")
