@@ -115,6 +115,7 @@ and [cost-of-fixes](cost-of-fixes.md) measures their fixes together.
 | [test-exemptions](test-exemptions.md) | An independent check of exemptions and of tests that changed after a failure |
 | [checks-of-confirmation](checks-of-confirmation.md) | Independent fault runs of early showing, overlapping commits and subscriptions, and of their changed tests |
 | [checks-of-tokens-and-epochs](checks-of-tokens-and-epochs.md) | Independent fault runs of tokens, the upgrade, epochs and showing from memory together |
+| [checks-of-keys-and-privacy](checks-of-keys-and-privacy.md) | Independent fault runs with liars, seals, retirement and power losses; the envelope against a lying sender; eight finds |
 | [default-retention](default-retention.md) | An implicit consumer, instead of deleting unread messages |
 | [held-space-shares](held-space-shares.md) | A dynamic threshold for each firm, on the compacted size |
 | [retention-forecast](retention-forecast.md) | A budget that follows the volume, and the time until publishing stops |
