@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::replace;
 use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use rivenhall_protocol::{
     Delivery, DuplicateRun, LogIndex, MessageId, NodeId, ProducerRun, Record, deserialize_trailer,
@@ -96,8 +96,10 @@ pub(crate) struct SegmentIndex {
     positions_by_chain: BTreeMap<NodeId, Vec<u32>>,
     positions_with_duplicates: Vec<u32>,
     run_digests: RunDigests,
-    /// Only those of this node's firm.
-    runs: BTreeSet<RunKey>,
+    /// Only those of this node's firm. An index from a file builds it on the first search, because that
+    /// takes most of the time of a load, and the scrub and subscriptions do not need it.
+    runs: OnceLock<BTreeSet<RunKey>>,
+    own_run_count: usize,
     max_run_length: u32,
     latest_unix_ms: u64,
 }
@@ -116,7 +118,8 @@ impl SegmentIndex {
             positions_by_chain: BTreeMap::new(),
             positions_with_duplicates: Vec::new(),
             run_digests: RunDigests::default(),
-            runs: BTreeSet::new(),
+            runs: BTreeSet::new().into(),
+            own_run_count: 0,
             max_run_length: 0,
             latest_unix_ms: 0,
         }
@@ -153,16 +156,12 @@ impl SegmentIndex {
             self.positions_with_duplicates.push(delivery_position);
         }
         self.run_digests.add_delivery(&entry.delivery, delivery_position);
-        let own_runs = entry.delivery.producers.iter().take_while(|_| entry.delivery.is_own_firm);
-        for (run, run_position) in own_runs.zip(0..) {
-            let producer = ProducerHash::new(&self.salt, run.producer);
-            self.runs.insert(RunKey {
-                producer,
-                first_number: run.first_number,
-                delivery_position,
-                run_position,
-            });
+        for run in get_own_runs(&entry.delivery) {
+            self.own_run_count += 1;
             self.max_run_length = self.max_run_length.max(run.count);
+        }
+        if let Some(runs) = self.runs.get_mut() {
+            runs.extend(list_run_keys(&entry.delivery, delivery_position, &self.salt));
         }
         self.latest_unix_ms = self.latest_unix_ms.max(entry.delivery.delivered_unix_ms);
         self.entries.deliveries.push(entry);
@@ -227,7 +226,7 @@ impl SegmentIndex {
     ) -> Vec<(Arc<Delivery>, ProducerRun)> {
         let first_number = numbers.start().saturating_sub(self.max_run_length.into());
         let start = RunKey { producer, first_number, delivery_position: 0, run_position: 0 };
-        let mut keys: Vec<_> = (self.runs.range(start..))
+        let mut keys: Vec<_> = (self.get_run_keys().range(start..))
             .take_while(|key| key.producer == producer && key.first_number <= *numbers.end())
             .filter(|key| self.get_run(key).last_number() >= *numbers.start())
             .collect();
@@ -276,12 +275,12 @@ impl SegmentIndex {
 
     pub(crate) fn build_producer_filter(&self) -> ProducerFilter {
         let get_numbers = |key: &RunKey| key.first_number..=self.get_run(key).last_number();
-        ProducerFilter::new(self.runs.iter().map(|key| (key.producer, get_numbers(key))))
+        ProducerFilter::new(self.get_run_keys().iter().map(|key| (key.producer, get_numbers(key))))
     }
 
     pub(crate) fn estimate_memory_bytes(&self) -> usize {
         // Twice the size of a value allows for allocator overhead and half-full tree nodes.
-        let key_bytes = 2 * self.runs.len() * size_of::<RunKey>();
+        let key_bytes = 2 * self.own_run_count * size_of::<RunKey>();
         let delivery_bytes =
             self.entries.deliveries.iter().map(|IndexedDelivery { delivery, .. }| {
                 2 * size_of::<Delivery>()
@@ -365,13 +364,22 @@ impl SegmentIndex {
             && entries.first_index == first_index
         {
             times.restore_times(&mut entries.deliveries);
-            let mut index = Self::new(first_index, *salt);
+            let mut index = Self { runs: OnceLock::new(), ..Self::new(first_index, *salt) };
             index.entries.offsets = entries.offsets;
             index.entries.references = entries.references;
             entries.deliveries.into_iter().for_each(|entry| index.add_delivery(entry));
             return Ok(Some(index));
         }
         Ok(None)
+    }
+
+    fn get_run_keys(&self) -> &BTreeSet<RunKey> {
+        self.runs.get_or_init(|| {
+            let entries = self.entries.deliveries.iter().zip(0..);
+            entries
+                .flat_map(|(it, position)| list_run_keys(&it.delivery, position, &self.salt))
+                .collect()
+        })
     }
 
     fn get_entry(&self, position: u32) -> &IndexedDelivery {
@@ -381,6 +389,23 @@ impl SegmentIndex {
     fn get_run(&self, key: &RunKey) -> &ProducerRun {
         &self.get_entry(key.delivery_position).delivery.producers[key.run_position as usize]
     }
+}
+
+fn get_own_runs(delivery: &Delivery) -> &[ProducerRun] {
+    if delivery.is_own_firm { &delivery.producers } else { &[] }
+}
+
+fn list_run_keys(
+    delivery: &Delivery,
+    delivery_position: u32,
+    salt: &Salt,
+) -> impl Iterator<Item = RunKey> {
+    get_own_runs(delivery).iter().zip(0..).map(move |(run, run_position)| RunKey {
+        producer: ProducerHash::new(salt, run.producer),
+        first_number: run.first_number,
+        delivery_position,
+        run_position,
+    })
 }
 
 fn read_either_copy<T>(
