@@ -8,6 +8,7 @@ mod archived;
 mod files;
 mod maintenance;
 mod reader;
+mod scrub;
 mod space;
 
 use std::collections::BTreeMap;
@@ -21,10 +22,12 @@ use rivenhall_protocol::{
 use serde::{Deserialize, Serialize};
 
 use self::archived::ArchiveTask;
+pub(crate) use self::files::OUTLINE_COPY_COUNT;
 use self::files::{FileSummary, OutlineFile, UnreadFiles};
 pub(crate) use self::maintenance::{
     HistoryMaintainer, advance_horizon, get_snapshot_floor, save_outlines,
 };
+pub(crate) use self::scrub::OutlineScrubber;
 use self::space::ChainSpace;
 use crate::cache::Cache;
 use crate::directory::FileName;

@@ -38,6 +38,7 @@ use self::cursors::CursorFile;
 use self::discarded::DiscardedFiles;
 use self::expiry::ReplayExpiry;
 use self::held::HeldSpaceMeter;
+pub(crate) use self::scrub::PASS_INTERVAL;
 use self::scrub::Scrubber;
 pub(crate) use self::spares::Spare;
 use self::spares::SparePool;

@@ -16,6 +16,7 @@ use super::replay_scrub::ReplayScrubber;
 use crate::damage::{DamageQueue, encode_patch};
 use crate::directory::FileName;
 use crate::error::{Result, ignore_lost};
+use crate::history::OutlineScrubber;
 use crate::reader::{Extract, StoreReader};
 use crate::store::Store;
 
@@ -31,7 +32,7 @@ const GROWTH_BYTES_PER_DIVISOR: u64 = 512 << 10;
 const MAX_DIVISOR: u64 = 16;
 const STEP_INTERVAL: Duration = Duration::from_secs(1);
 /// Keeps a short log from being read continuously.
-pub(super) const PASS_INTERVAL: Duration = Duration::from_secs(10);
+pub(crate) const PASS_INTERVAL: Duration = Duration::from_secs(10);
 /// Each pass queues the batches of a large lost segment again, so their fetches never all fail.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -53,6 +54,7 @@ pub(super) struct Scrubber {
     pub(super) replay: ReplayScrubber,
     pub(super) indexes: IndexScrubber,
     metadata: MetadataScrubber,
+    outlines: OutlineScrubber,
     /// A pass reads the deliveries in the segments, and then those in carry files.
     next_index: LogIndex,
     next_kept: Option<BatchId>,
@@ -81,7 +83,7 @@ impl Scrubber {
         for &id in &patch_files {
             list_record_indexes(reader, id)?.into_iter().for_each(|it| indexes.insert_damage(it));
         }
-        Ok(Self { patch_files, indexes, ..Self::default() })
+        Ok(Self { patch_files, indexes, outlines: OutlineScrubber::new(store), ..Self::default() })
     }
 
     pub(super) fn run_step(
@@ -136,6 +138,7 @@ impl Scrubber {
         }
         self.indexes.copy_indexes(step.reader)?;
         self.indexes.run_step(step.reader, step.request.now)?;
+        self.outlines.run_step(store, step.request.now, &mut free_bytes)?;
         self.metadata.run_step(store, cursors, step.request.now)
     }
 

@@ -4,13 +4,15 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rivenhall_protocol::{
-    AddedNode, Answer, Change, ChunkId, Counter, Cursor, NodeId, Outgoing, PeerMessage, Query,
-    RangeId, RangeRequest, RangeResponse, Record, Shard, SnapshotPart,
+    AddedNode, Answer, Change, ChunkId, Counter, Cursor, Digest, NodeId, Outgoing, PeerMessage,
+    Query, RangeId, RangeRequest, RangeResponse, Record, Shard, SnapshotPart,
 };
 use rivenhall_storage::{FileSystem, MemoryArchive, MemoryFileSystem, StoreOptions, prepare_store};
 
 use crate::cluster::{Cluster, Node, create_committee, create_key};
-use crate::fixture::{SMALL_OPTIONS, fail_all_reads, list_files, read_from_cursor};
+use crate::fixture::{
+    SMALL_OPTIONS, fail_all_reads, list_files, read_file, read_from_cursor, write_file,
+};
 
 const BUDGET_BYTES: u64 = 2 << 20;
 const OPTIONS: StoreOptions = StoreOptions {
@@ -287,7 +289,8 @@ fn store_compacts_itself_into_a_lowered_budget() {
 fn shard_and_outline_files_outlast_a_start_that_cannot_read_them() {
     let mut cluster = create_compacted_cluster(RANGE_BYTES);
     let file_system = cluster.nodes[HOLDER.index()].file_system.clone();
-    let names = [".shards", ".outlines"].map(|suffix| list_files(&file_system, suffix).remove(0));
+    let suffixes = [".shards", ".outlines", ".outlines.copy"];
+    let names = suffixes.map(|suffix| list_files(&file_system, suffix).remove(0));
     names.iter().for_each(|name| fail_all_reads(&file_system, name));
     restart_node(&mut cluster, HOLDER, file_system.clone());
     cluster.run_idle_steps();
@@ -299,13 +302,7 @@ fn shard_and_outline_files_outlast_a_start_that_cannot_read_them() {
 #[test]
 fn g5_outline_files_of_an_earlier_epoch_are_read_after_a_node_is_added() {
     let mut cluster = create_compacted_cluster(RANGE_BYTES);
-    let position = cluster.nodes[HOLDER.index()].replica.durable_state().get_position();
-    let chunk = ChunkId { position, part: SnapshotPart::Producers { offset: 0 } };
-    let attest_chunk = |node: &Node| match node.reader.answer_query(Query::Attest(chunk.clone())) {
-        Answer::Attest(attestation) => attestation.map(|it| it.digest),
-        answer => panic!("expected an attestation, got {answer:?}"),
-    };
-    let expected = attest_chunk(&cluster.nodes[HOLDER.index()]).unwrap();
+    let expected = attest_producers(&cluster.nodes[HOLDER.index()]).unwrap();
     let file_system = cluster.nodes[HOLDER.index()].file_system.clone();
     // The restart empties the cache of outline files.
     restart_node(&mut cluster, HOLDER, file_system.clone());
@@ -322,7 +319,7 @@ fn g5_outline_files_of_an_earlier_epoch_are_read_after_a_node_is_added() {
     let change = Change { learners: vec![learner], ..Change::default() };
     let holder = &cluster.nodes[HOLDER.index()];
     holder.reader.committee().advance_to(&Arc::new(cluster.committee.preview_change(&change)));
-    assert_eq!(attest_chunk(holder), Some(expected));
+    assert_eq!(attest_producers(holder), Some(expected));
     assert_eq!(list_files(&file_system, ".outlines"), names);
 }
 
@@ -336,4 +333,61 @@ fn unreadable_shard_files_are_deleted_once_they_are_stable() {
     cluster.reconnect_node();
     cluster.run_until_delivered();
     cluster.run_until(|cluster| list_shard_files(cluster, HOLDER).is_empty());
+}
+
+/// The digest of the producers at the delivered position of `node`, if it can attest them.
+fn attest_producers(node: &Node) -> Option<Digest> {
+    let position = node.replica.durable_state().get_position();
+    let chunk = ChunkId { position, part: SnapshotPart::Producers { offset: 0 } };
+    match node.reader.answer_query(Query::Attest(chunk)) {
+        Answer::Attest(attestation) => attestation.map(|it| it.digest),
+        answer => panic!("expected an attestation, got {answer:?}"),
+    }
+}
+
+/// Also covers the directory of a release, which has no copies.
+#[test]
+fn s1_scrub_restores_either_copy_of_each_outline_file() {
+    let mut cluster = create_compacted_cluster(RANGE_BYTES);
+    let file_system = cluster.nodes[HOLDER.index()].file_system.clone();
+    let expected = attest_producers(&cluster.nodes[HOLDER.index()]).unwrap();
+    let names = list_files(&file_system, ".outlines");
+    assert!(!names.is_empty());
+    let faults: [fn(&MemoryFileSystem, &str); 3] = [
+        |file_system, name| {
+            let mut content = read_file(file_system, name);
+            *content.last_mut().unwrap() ^= 1;
+            write_file(file_system, name, &content);
+        },
+        |file_system, name| file_system.remove_file(name).unwrap(),
+        fail_all_reads,
+    ];
+    for (fault_index, inject_fault) in faults.into_iter().enumerate() {
+        for suffix in ["", ".copy"] {
+            names.iter().for_each(|name| inject_fault(&file_system, &format!("{name}{suffix}")));
+            // The restart empties the cache of outline files.
+            restart_node(&mut cluster, HOLDER, file_system.clone());
+            let actual = attest_producers(&cluster.nodes[HOLDER.index()]);
+            assert_eq!(actual, Some(expected), "fault {fault_index}, suffix {suffix:?}");
+            cluster.run_idle_steps();
+        }
+    }
+    for name in &names {
+        assert!(read_file(&file_system, name) == read_file(&file_system, &format!("{name}.copy")));
+    }
+    // A running node finds damage too.
+    let content = read_file(&file_system, &names[0]);
+    faults[0](&file_system, &names[0]);
+    cluster.run_until(|_| read_file(&file_system, &names[0]) == content);
+}
+
+#[test]
+fn g5_node_without_its_archive_restores_outlines_with_its_shards() {
+    let mut cluster = run_without_member(RANGE_BYTES, &[(HOLDER, MemoryArchive::default())]);
+    let expected = attest_producers(&cluster.nodes[0]).unwrap();
+    let file_system = cluster.nodes[HOLDER.index()].file_system.clone();
+    restart_node(&mut cluster, HOLDER, file_system);
+    assert_eq!(attest_producers(&cluster.nodes[HOLDER.index()]), None);
+    assert_restored(&mut cluster, &[]);
+    assert_eq!(attest_producers(&cluster.nodes[HOLDER.index()]), Some(expected));
 }
