@@ -70,7 +70,11 @@ The worst case is one run per message. With 1.8 million such messages of 2,000 p
 | Index files, in MB | 52 | 80 |
 
 In the fill of 8.3 million, the sender's maintenance took 276 s and a receiver's 16 to 19 s. It is high without the tables too. The probable cause is that one index
-of the own firm's runs exceeds the whole cache, so that the scrub loads it again and again. That was not profiled, nor was the sender's difference.
+of the own firm's runs exceeds the whole cache, so that the scrub loads it again and again. The sender's difference was not profiled.
+
+A profile confirmed the reloads. After 1.1 million runs, an idle sender's maintenance took 21.9 s of CPU in 40 s, and a receiver's 0.8 to 1.0 s (release build, one run, load average 80 to 130).
+The scrub's two scans read different segments, so each evicts the other's index once a second. Over 80% of the time went to hashing the own firm's runs and to their tree, which only the search for a retried
+message reads. A loaded index now builds that tree on the first such search. The reload itself remains, as at a receiver.
 
 ### The archive
 

@@ -146,7 +146,7 @@ Read errors, failed syncs and repairs.
 - [repaired_damage_returns](repaired_damage_returns.md)
 - [scrub_skips_carry_files](scrub_skips_carry_files.md)
 - [scrub_skips_metadata](scrub_skips_metadata.md)
-- [scrub_skips_outlines](scrub_skips_outlines.md) (open)
+- [scrub_skips_outlines](scrub_skips_outlines.md)
 - [segment_and_index_crash_loop](segment_and_index_crash_loop.md)
 - [transient_read_error_discards_log](transient_read_error_discards_log.md)
 - [truncated_segment_stops_node](truncated_segment_stops_node.md)
@@ -188,7 +188,7 @@ Uploads, generations, indexes and outages.
 - [rebuilt_index_hides_retry](rebuilt_index_hides_retry.md)
 - [reinstate_ignores_archive_start](reinstate_ignores_archive_start.md): `reinstate` hid a deletion on a node with an archive
 - [rejoin_refuses_own_archive](rejoin_refuses_own_archive.md)
-- [removed_archive_blocks_recovery](removed_archive_blocks_recovery.md) (open)
+- [removed_archive_blocks_recovery](removed_archive_blocks_recovery.md) (partly open)
 - [replaced_generation_blocks_new_disk](replaced_generation_blocks_new_disk.md)
 - [replaced_generation_reports_lost_index](replaced_generation_reports_lost_index.md)
 - [replay_leaves_working_archive](replay_leaves_working_archive.md)

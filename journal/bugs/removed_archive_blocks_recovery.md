@@ -1,4 +1,4 @@
-# Bug: removed_archive_blocks_recovery (open)
+# Bug: removed_archive_blocks_recovery (partly open)
 
 Found by a model tester of the operator's tools.
 
@@ -11,6 +11,13 @@ position between its base and its checkpoint.
 **Failed attempt.** With outlines saved beside an archive too, the tester's script passed in its one run. But they grow for as long as a member
 is absent, so an archive would no longer cover an absence of any length, and `d4_archive_replaces_the_outline_files` failed. The change was dropped.
 
-**Not tried.** Fetching the missing outlines and headers from the peers, which would also fix [scrub_skips_outlines](scrub_skips_outlines.md).
+**Fix.** The node downloads every closed range anyway to restore its shard, and now derives the outlines from it (`history/restoration.rs`). It fetches the batches of open ranges like damaged ones,
+because an idle chain never closes its range. The first version still left a gap of one batch: a segment that was retired but not deleted is compacted from the log, so a start now reads those too.
+`status` warns while outlines are missing.
 
-**Test.** `tests/known_bugs/scripts/removed_archive_blocks_recovery.py`, which is expected to fail.
+A derived run lacks `previous_number` from earlier batches. Only a search for duplicates reads that, so nothing is restored for a firm whose cut is above the base.
+
+**Test.** `g5_node_without_its_archive_restores_outlines_with_its_shards`, which failed before the fix.
+
+**Still open** (read). Only unstable ranges are restored. If the lagging node releases more before the restoration has ended, a gap remains between the base and the stable heights, and the base jumps to the checkpoint.
+The node then warns until the peers have released that position, or until it restarts. The remedy is to download a new base at the stable heights with the existing snapshot requests, which `f+1` peers must still attest.

@@ -1,4 +1,4 @@
-# Bug: scrub_skips_outlines (open)
+# Bug: scrub_skips_outlines
 
 Found by a model tester of the operator's tools.
 
@@ -8,9 +8,13 @@ node's `--rejoin` then made no progress.
 **Cause** (read). The scrub reads no outline file. A reader deletes a damaged one, and only a failed search for duplicates fetches outlines again.
 A failed attestation is dropped, so fewer than f+1 peers attest the snapshot.
 
-**Fix.** None was attempted, for lack of time. It needs a new trigger for the protocol's fetch of outlines, and a source for their headers.
+**Fix.** Each file has a second copy, and a reader uses either. The scrub copies a new file in the same maintenance step, and verifies both copies of all files at up to 1 MiB/s.
+That also gives a released directory its copies. A copy takes only free space, and counts as held by its chain.
 
-**Test.** `tests/known_bugs/scripts/scrub_skips_outlines.py`, which is expected to fail.
+**Rejected** (reasoned). Writing both copies at the retirement could exceed the reserve of maintenance, and so block a deletion. `MirroredFile` has one envelope, and a start
+reads only the first of a file's two. Fetching needs a new peer message for headers.
 
-**Since tokens.** An abandoned sibling no longer makes a node keep outlines, so that script finds no file and ends in its set-up. Outline files remain while a range is
-reduced to shards, and are still neither scrubbed nor mirrored. A second copy of each would be the simplest fix, at about 0.5 KB per held batch.
+**Cost** (calculated, for one run per message). The absence that a budget covers is 12 to 17% shorter with 16 nodes, and 20 to 27% with 64. Two tests of `compaction_work.rs` fill their disk to the last round,
+so their budgets grew by 200 KiB for 177 KiB of copies. Not tried: deleting the copies when the disk is nearly full, which would remove that cost, or parity instead of a copy.
+
+**Test.** `s1_scrub_restores_either_copy_of_each_outline_file`, which failed before the fix. The tester's script was deleted: since tokens, an abandoned sibling keeps no outlines, so it ended in its set-up.

@@ -158,7 +158,8 @@ impl<'a> StatusView<'a> {
             .filter_map(|chain| state.find_limit_usage(chain, LimitUsage::WARNING_PERCENT))
             .chain(quota);
         let shards = retention.report.is_missing_shards.then_some(Warning::MissingShards);
-        (snapshots.list_warnings().chain(shards))
+        let outlines = retention.report.is_missing_outlines.then_some(Warning::MissingOutlines);
+        (snapshots.list_warnings().chain(shards).chain(outlines))
             .chain(state.unreported_chains().iter().copied().map(Warning::UnreportedChain))
             .chain(recovery.list_warnings())
             .chain(limits.map(Warning::Limit))

@@ -101,6 +101,8 @@ pub struct MaintenanceReport {
     /// G2: some of the unstable ranges that the store holds neither whole nor as a shard.
     pub missing_ranges: Vec<RangeId>,
     pub is_missing_shards: bool,
+    /// G5: whether the store knows that it cannot attest a position that a peer may need.
+    pub is_missing_outlines: bool,
     /// G2: by chain, the end of the last range that has a shard.
     pub compacted: Position,
     /// G5: the maximum of the requests' `peer_releases`. After a restart, it still covers

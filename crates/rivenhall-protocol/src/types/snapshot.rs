@@ -8,8 +8,8 @@ use std::ops::ControlFlow;
 use serde::{Deserialize, Serialize};
 
 use crate::membership::committee::Committee;
-use crate::state::legacy::compute_copy_horizon;
 use crate::state::legacy::copies::{CopySearch, Overlap};
+use crate::state::legacy::{compute_copy_horizon, precedes_cut};
 use crate::state::owners::{Creations, Owners, list_created_producers};
 use crate::state::producers::{Producers, get_firm_expiry};
 use crate::state::record::{Delivery, DuplicateRun, Record};
@@ -239,6 +239,13 @@ impl SnapshotHeaders {
     pub fn get_horizon(&self, committee: &Committee) -> Position {
         let get_header = |node| self.get_header(node);
         committee.node_ids().map(|it| compute_copy_horizon(committee, it, get_header)).collect()
+    }
+
+    /// U2: whether the firm of `node` has siblings, and a legacy message can follow one of its headers.
+    pub fn is_cut_missing_in_firm(&self, node: NodeId, committee: &Committee) -> bool {
+        let chains = committee.get_firm_of(node);
+        chains.len() > 1
+            && chains.iter().any(|&it| precedes_cut(it, self.get_header(it), committee))
     }
 
     /// Moves each chain that is below `position` up to it.

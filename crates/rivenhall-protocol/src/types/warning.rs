@@ -24,6 +24,12 @@ pub enum Warning {
     )]
     MissingShards,
     #[error(
+        "this node lacks the headers of deleted messages that a peer has not released, and attests \
+         no snapshot for that peer until it has fetched them or the peer has caught up; do not \
+         remove another archive or replace a disk"
+    )]
+    MissingOutlines,
+    #[error(
         "this node's recovery is unfinished on the chain of node {0}, for which it still counts as \
          a lost disk; restart it with `rivenhall node run --restored` while no other node recovers"
     )]

@@ -130,7 +130,14 @@ fn advance_base(step: &Step, boundary: &Position) -> Result<bool> {
         None => {
             let checkpoint = read_checkpoint(&store.directory, &store.identity.salt, committee)?;
             let Some(state) = checkpoint.and_then(|it| it.state) else { return Ok(false) };
-            store.history.catalog.write().archive_task.has_failed = false;
+            let position = state.get_position();
+            tracing::warn!(
+                ?position,
+                "lacking outlines; attesting no snapshot before this position"
+            );
+            let mut catalog = store.history.catalog.write();
+            (catalog.archive_task.has_failed, catalog.fallback_position) = (false, position);
+            drop(catalog);
             base.merge(&state.to_snapshot(), committee)
         }
     };
@@ -160,7 +167,7 @@ fn find_boundary_after(store: &Store, end: &Position) -> Position {
         .unwrap_or_else(|| catalog.progress.to_position(&store.committee))
 }
 
-fn add_delivery(
+pub(super) fn add_delivery(
     reader: &StoreReader,
     delivery: &Arc<Delivery>,
     file: &mut OutlineFile,

@@ -8,6 +8,7 @@ mod archived;
 mod files;
 mod maintenance;
 mod reader;
+mod restoration;
 mod scrub;
 mod space;
 
@@ -27,6 +28,7 @@ use self::files::{FileSummary, OutlineFile, UnreadFiles};
 pub(crate) use self::maintenance::{
     HistoryMaintainer, advance_horizon, get_snapshot_floor, save_outlines,
 };
+pub(crate) use self::restoration::OutlineRestorer;
 pub(crate) use self::scrub::OutlineScrubber;
 use self::space::ChainSpace;
 use crate::cache::Cache;
@@ -70,6 +72,8 @@ struct HistoryCatalog {
     /// A file that is known to be too large to merge, without loading it.
     large_file_number: Option<u64>,
     archive_task: ArchiveTask,
+    /// The checkpoint to which the base has last jumped for lack of an outline, since the start.
+    fallback_position: Position,
 }
 
 impl HistoryStore {

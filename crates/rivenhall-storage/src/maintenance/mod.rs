@@ -45,7 +45,7 @@ use self::spares::SparePool;
 pub(crate) use self::startup::prepare_directory;
 use crate::directory::FileName;
 use crate::error::{Result, ignore_disk_full, ignore_lost};
-use crate::history::{HistoryMaintainer, get_snapshot_floor};
+use crate::history::{HistoryMaintainer, OutlineRestorer, get_snapshot_floor};
 use crate::reader::StoreReader;
 use crate::segment::Segment;
 use crate::store::Store;
@@ -86,6 +86,7 @@ pub struct Maintainer {
     cursors: CursorFile,
     expiry: ReplayExpiry,
     history: HistoryMaintainer,
+    outline_restorer: OutlineRestorer,
     scrubber: Scrubber,
     held_space: HeldSpaceMeter,
     /// The heights that all steps since that time have been blocked on.
@@ -120,6 +121,7 @@ impl Maintainer {
             cursors: CursorFile::open(&store)?,
             expiry: ReplayExpiry::open(&store)?,
             history: HistoryMaintainer::default(),
+            outline_restorer: OutlineRestorer::default(),
             scrubber: Scrubber::new(&reader.to_local())?,
             held_space: HeldSpaceMeter::default(),
             blocked_since: None,
@@ -198,6 +200,7 @@ impl Maintainer {
         self.log_reduced_budget(report.disk, request.now);
         self.reserve_shard_space(&mut report.disk);
         self.scrubber.report_damage(&step, &mut report);
+        self.outline_restorer.report_missing(&step, &mut report);
         report.saved_cursors = self.cursors.saved.clone();
         report.archive = self.store.archive.get().map(|archive| archive.status.lock().clone());
         let catalog = self.store.catalog.read();
@@ -283,6 +286,7 @@ impl Maintainer {
         ignore_disk_full(self.seal_damaged_segment())?;
         report.has_more_work |= self.finish_segment()?;
         self.advance_checkpoint(step.request)?;
+        self.outline_restorer.restore_outlines(step, disk.free_bytes)?;
         self.restore_shards(step)?;
         let is_reclaiming =
             self.history.run_step(step)? | self.reclaim_segments(step, initial_bytes)?;

@@ -193,7 +193,7 @@ fn holder_stalls_maintenance_only_after_two_seconds_without_progress() {
     assert!(store.is_stalled_at(5800));
 }
 
-/// The size of the second copies of the outline files at the end of [`run_with_open_ranges`].
+/// The budget for the second copies of the outline files. Publishes may fill 27/32 of it.
 const OUTLINE_COPY_BYTES: u64 = 200 << 10;
 
 /// Six nodes publish one message of `payload_sizes` per round while the seventh is absent. They end just
@@ -219,7 +219,7 @@ fn run_with_open_ranges(payload_sizes: [u64; 6], disk_budget_bytes: u64) -> Clus
         cluster.run_until_delivered();
     }
     cluster.run_idle_steps();
-    eprintln!("COPY {}", sum_file_bytes(&cluster, ".outlines.copy"));
+    assert!(sum_file_bytes(&cluster, ".outlines.copy") > OUTLINE_COPY_BYTES / 32 * 27);
     cluster
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rivenhall_protocol::{
     AddedNode, Answer, Change, ChunkId, Counter, Cursor, Digest, NodeId, Outgoing, PeerMessage,
-    Query, RangeId, RangeRequest, RangeResponse, Record, Shard, SnapshotPart,
+    Query, RangeId, RangeRequest, RangeResponse, Record, Shard, SnapshotPart, Warning,
 };
 use rivenhall_storage::{FileSystem, MemoryArchive, MemoryFileSystem, StoreOptions, prepare_store};
 
@@ -388,6 +388,12 @@ fn g5_node_without_its_archive_restores_outlines_with_its_shards() {
     let file_system = cluster.nodes[HOLDER.index()].file_system.clone();
     restart_node(&mut cluster, HOLDER, file_system);
     assert_eq!(attest_producers(&cluster.nodes[HOLDER.index()]), None);
+    let is_warning = |cluster: &Cluster| {
+        let status = cluster.nodes[HOLDER.index()].replica.status_view().get_status();
+        status.warnings.contains(&Warning::MissingOutlines)
+    };
+    cluster.run_until(is_warning);
     assert_restored(&mut cluster, &[]);
+    assert!(!is_warning(&cluster));
     assert_eq!(attest_producers(&cluster.nodes[HOLDER.index()]), Some(expected));
 }

@@ -12,7 +12,11 @@ use crate::types::ids::{Height, NodeId};
 use crate::types::outline::Outline;
 
 /// Whether a legacy message can follow `last_header` of `chain`, which is `None` if that is empty.
-fn precedes_cut(chain: NodeId, last_header: Option<&Header>, committee: &Committee) -> bool {
+pub(crate) fn precedes_cut(
+    chain: NodeId,
+    last_header: Option<&Header>,
+    committee: &Committee,
+) -> bool {
     let is_legacy_chain = || committee.has_legacy_history() && committee.genesis().contains(chain);
     last_header.map_or_else(is_legacy_chain, |header| header.precedes_cut())
         && !committee.is_chain_end(chain, last_header)

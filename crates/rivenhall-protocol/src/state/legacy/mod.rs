@@ -10,5 +10,5 @@ mod cut;
 pub(crate) mod redelivery;
 mod search;
 
-pub(crate) use self::cut::compute_copy_horizon;
+pub(crate) use self::cut::{compute_copy_horizon, precedes_cut};
 pub(super) use self::search::CopyFindings;
