@@ -76,6 +76,9 @@ A profile confirmed the reloads. After 1.1 million runs, an idle sender's mainte
 The scrub's two scans read different segments, so each evicts the other's index once a second. Over 80% of the time went to hashing the own firm's runs and to their tree, which only the search for a retried
 message reads. A loaded index now builds that tree on the first such search. The reload itself remains, as at a receiver.
 
+On the same directory, in two alternating runs of 25 s with debug builds, the idle sender's maintenance went from 12.6 and 8.1 s to 1.2 s in both. A receiver's takes 0.9 to 1.2 s.
+The fill of 8.3 million was not repeated.
+
 ### The archive
 
 A chunk's producer filter covers the own firm only, and adding all firms would saturate it for retries. So another firm's number is found by the same steered search, which

@@ -17,7 +17,8 @@ because an idle chain never closes its range. The first version still left a gap
 
 A derived run lacks `previous_number` from earlier batches. Only a search for duplicates reads that, so nothing is restored for a firm whose cut is above the base.
 
-**Test.** `g5_node_without_its_archive_restores_outlines_with_its_shards`, which failed before the fix.
+**Test.** `g5_node_without_its_archive_restores_outlines_with_its_shards`, which failed before the fix. The tester's script failed on real processes at d7377391. With the fix it passed, once with a removed
+and once with a replaced archive, and was deleted.
 
 **Still open** (read). Only unstable ranges are restored. If the lagging node releases more before the restoration has ended, a gap remains between the base and the stable heights, and the base jumps to the checkpoint.
 The node then warns until the peers have released that position, or until it restarts. The remedy is to download a new base at the stable heights with the existing snapshot requests, which `f+1` peers must still attest.
