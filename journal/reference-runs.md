@@ -166,7 +166,7 @@ the first null run, so the limit comes from one at the end.
 - **Both runs with the defaults were within twice the limit at the last subscriber, and below a seventh of 5fc7d67.** That is two runs against one, on a milder
   set than the last two. In the run of 5fc7d67, the machine of node 2, a busy sender, lost 1.8 cores throughout. It lost 1.2 to 1.4 in the first run and 0.3 in the last.
 - **Polling is undecided.** It was better in the steady phase and worse in the first pass, in both pairs, and the last run had little steal without it.
-- **Most of the median subscriber's p99 lies before the batch.** In the last run, the median node had confirmed 99% of the sampled batches 352 ms after their creation.
+- **Part of the median subscriber's p99 lies before the batch.** In the last run it was 608 ms, but the median node had confirmed 99% of the sampled batches 352 ms after their creation.
 - The first run and the two with polling had 1, 1 and 7 failovers without a fault, and one had a refusal `RECOVERING`. In the first two they were in the first 2 s.
 
 | Last run, steady: p50 / p99 of 423 batches | Half | 90% | Last |
@@ -200,7 +200,7 @@ The burst's load was complete 1.6 s after its end, which was 20 s after the burs
 
 ## What stands in the way
 
-1. **Messages that wait before their batch.** They add up to 250 ms to everyone's p99, and are all of the burst's 9 s after the receipts' median has recovered.
+1. **Messages that wait before their batch.** They add up to 250 ms to everyone's p99. They also fit the burst's 9 s after the receipts' median has recovered.
 2. **A starved machine.** The node's [cost](catch-up-cost.md) has hardly fallen, so a machine that loses 2.4 cores for long would still fall behind, as in set 5.
    Beside 21 liars every quorum needs it.
 3. **Disks that stall for over 2.5 s,** which is what B11's 256 MiB cover at this load.

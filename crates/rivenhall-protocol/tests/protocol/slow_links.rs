@@ -60,6 +60,7 @@ fn named_producer_gets_a_receipt_while_an_unnamed_one_saturates_the_uplink_of_th
         let mut cluster = Cluster::new(&Fixture::with_firms(4, 2));
         let mut client = RetryingClient::new(node_index);
         let (mut session, mut sent_count, mut receipt_count) = (1000, 0, 0);
+        let mut abort_count = 0;
         let mut idle_times = [Duration::ZERO; 4];
         for step in 0..500 {
             let node = &mut cluster.nodes[0];
@@ -67,10 +68,20 @@ fn named_producer_gets_a_receipt_while_an_unnamed_one_saturates_the_uplink_of_th
                 match event {
                     SessionEvent::Certified(receipts) => receipt_count += receipts.len() as u64,
                     SessionEvent::Refused(refusal) => {
+                        // The owner recovers after the takeover.
+                        let is_recovering = abort_count > 0
+                            && matches!(refusal.reason, RefusalReason::Recovering(_));
+                        assert!(
+                            is_recovering || refusal.reason == RefusalReason::Overloaded,
+                            "{refusal:?}"
+                        );
                         (session, sent_count) = (session + 1, refusal.first_number - 1);
                     }
                     // The queue of 4 s delays the transfer, so the sibling takes the owner over.
-                    SessionEvent::Aborted => (session, sent_count) = (session + 1, receipt_count),
+                    SessionEvent::Aborted => {
+                        (session, sent_count) = (session + 1, receipt_count);
+                        abort_count += 1;
+                    }
                     event => panic!("unexpected {event:?}"),
                 }
             }
@@ -95,6 +106,7 @@ fn named_producer_gets_a_receipt_while_an_unnamed_one_saturates_the_uplink_of_th
             });
         }
         assert!(client.has_receipt, "at node {node_index}");
+        assert_eq!(abort_count, usize::from(node_index != 0));
         assert!(receipt_count > 150, "the unnamed producer has only {receipt_count} receipts");
     }
 }
