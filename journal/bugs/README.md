@@ -26,6 +26,7 @@ Reservations, checks and copies, which [tokens](../tokens.md) have replaced.
 - [retry_too_old_ignores_sibling](retry_too_old_ignores_sibling.md)
 - [retry_waits_for_other_message](retry_waits_for_other_message.md): without a quorum, the retry of a confirmed message got no response
 - [returning_siblings_hold_each_other](returning_siblings_hold_each_other.md)
+- [rotating_client_prevents_takeover](rotating_client_prevents_takeover.md): retries at several siblings kept resetting the timer for a withheld token
 - [round_trip_increase](round_trip_increase.md)
 - [second_content_after_disk_loss](second_content_after_disk_loss.md)
 - [sibling_cut_two_contents](sibling_cut_two_contents.md): two siblings without a link certified two contents

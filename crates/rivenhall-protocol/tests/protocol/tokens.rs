@@ -148,6 +148,15 @@ fn o2_transfer_to_another_firm_or_of_an_expired_producer_is_malformed() {
     }
 }
 
+/// Runs for 100 ms, in which node 0 acks message `number` of node 2 and sends no batch.
+fn run_without_transfers(cluster: &mut Cluster, number: u64) {
+    cluster.nodes[2].submit_numbers(1, number..=number, "c");
+    cluster.run_with_network(100 * MILLISECOND, |source, _, message| {
+        let is_own = matches!(message, PeerMessage::Batch(it) if it.header().signer().0 == 0);
+        (source != 0 || !is_own).then_some(MILLISECOND)
+    });
+}
+
 /// Node 0 acks and sends messages, and none of its transfers leaves it.
 #[test]
 fn o5_owner_that_withholds_a_transfer_is_taken_over() {
@@ -157,14 +166,34 @@ fn o5_owner_that_withholds_a_transfer_is_taken_over() {
         if session % 10 == 1 {
             cluster.nodes[1].submit_numbers(session, 1..=1, "b");
         }
-        cluster.nodes[2].submit_numbers(1, session..=session, "c");
-        cluster.run_with_network(100 * MILLISECOND, |source, _, message| {
-            let is_own = matches!(message, PeerMessage::Batch(it) if it.header().signer().0 == 0);
-            (source != 0 || !is_own).then_some(MILLISECOND)
-        });
+        run_without_transfers(&mut cluster, session);
         assert!(session > 45 || cluster.list_sequences(1) == [0; 4], "after {session}00 ms");
     }
     assert_eq!(cluster.list_sequences(1)[1..], [1; 3]);
+}
+
+/// `rotating_client_prevents_takeover`: the second timeout is 10 s, and each publish counts for 6 s.
+#[test]
+fn o5_withheld_time_accumulates_across_intermittent_publishes() {
+    let mut cluster = Cluster::new(&Fixture::with_firms(4, 2));
+    let count_takeovers = |cluster: &Cluster| {
+        cluster.nodes[1].replica.status_view().counters().get(Counter::TakeoverStarted)
+    };
+    cluster.run_for(2 * SECOND);
+    cluster.nodes[1].submit_numbers(1, 1..=1, "b");
+    (1..=50).for_each(|number| run_without_transfers(&mut cluster, number));
+    cluster.run_for(7 * SECOND);
+    cluster.nodes[0].submit_numbers(1, 1..=1, "a");
+    cluster.run_for(SECOND);
+    assert_eq!((cluster.list_sequences(0)[1], count_takeovers(&cluster)), (1, 1));
+    for (session, first_number, expected_count) in [(2, 51, 1), (3, 151, 2)] {
+        cluster.nodes[1].submit_numbers(session, 2..=2, "b");
+        (first_number..first_number + 100).for_each(|it| run_without_transfers(&mut cluster, it));
+        assert_eq!(count_takeovers(&cluster), expected_count, "after session {session}");
+    }
+    cluster.nodes[1].submit_numbers(4, 2..=2, "b");
+    run_without_transfers(&mut cluster, 251);
+    assert_eq!(cluster.list_sequences(1)[1], 1);
 }
 
 /// `moving_producer_repeats_takeovers`: requests and transfers travel through the other nodes.

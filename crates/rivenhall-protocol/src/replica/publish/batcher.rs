@@ -177,7 +177,7 @@ impl Batcher {
         &self,
         now: Duration,
         state: &DurableState,
-    ) -> BTreeSet<NodeId> {
+    ) -> BTreeMap<NodeId, Token> {
         self.transfers.list_awaited_owners(now, state)
     }
 

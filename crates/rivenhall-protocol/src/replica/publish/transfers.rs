@@ -2,7 +2,7 @@
 //!
 //! Requests are not durable, and any may reach a chain that no longer owns the token. So they repeat.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::state::DurableState;
@@ -78,16 +78,16 @@ impl Transfers {
         }
     }
 
-    /// O5: the siblings that own a token which this node needs.
+    /// O5: the siblings that own a token which this node needs, each with one such token.
     pub(super) fn list_awaited_owners(
         &self,
         now: Duration,
         state: &DurableState,
-    ) -> BTreeSet<NodeId> {
+    ) -> BTreeMap<NodeId, Token> {
         let tokens = self.needs.iter().filter(|(_, need)| now < need.expires_at);
         tokens
-            .filter_map(|(&it, _)| state.find_owner(it))
-            .filter(|&it| it != state.node())
+            .filter_map(|(&it, _)| Some((state.find_owner(it)?, it)))
+            .filter(|&(owner, _)| owner != state.node())
             .collect()
     }
 

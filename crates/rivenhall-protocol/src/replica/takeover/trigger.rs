@@ -4,13 +4,14 @@
 //! current itself, and each attempt doubles the chain's timeouts. A node's own chain has no backoff:
 //! it cannot publish meanwhile, and its siblings' backoff lets it win.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::replica::broadcast::tally::Tally;
 use crate::replica::peers::Peers;
 use crate::state::DurableState;
 use crate::types::ids::{Incarnation, NodeId};
+use crate::types::token::Token;
 
 /// An overdue opening then blocks a producer for 16 s, about half of the clients' default timeout.
 const MAX_BACKOFF_EXPONENT: u32 = 3;
@@ -22,8 +23,8 @@ const BACKOFF_RESET_DURATION: Duration = Duration::from_secs(60);
 /// What this node's publishers wait for, and what it knows of its own health.
 pub(crate) struct Demand<'a> {
     pub(crate) now: Duration,
-    /// O3: the siblings that own a token which a session needs.
-    pub(crate) awaited_owners: BTreeSet<NodeId>,
+    /// O3: the siblings that own a token which a session needs, each with one such token.
+    pub(crate) awaited_owners: BTreeMap<NodeId, Token>,
     /// D4: the sibling whose chain keeps too many expired producers alive.
     pub(crate) holder: Option<NodeId>,
     /// C1
@@ -66,6 +67,8 @@ pub(super) struct Trigger {
     cause: Option<(Cause, Duration)>,
     /// For how long the chain has kept a requested token, whatever else its node has done.
     withheld_duration: Duration,
+    /// The token that `withheld_duration` has last counted.
+    withheld_token: Option<Token>,
     backoff_exponent: u32,
     /// The last time at which there was a cause.
     caused_at: Duration,
@@ -84,9 +87,14 @@ impl Trigger {
         demand: &Demand,
         state: &DurableState,
     ) -> bool {
-        let is_withheld = demand.awaited_owners.contains(&chain) && can_judge(chain, demand, state);
-        self.withheld_duration =
-            if is_withheld { self.withheld_duration + elapsed } else { Duration::ZERO };
+        match demand.awaited_owners.get(&chain).filter(|_| can_judge(chain, demand, state)) {
+            Some(&token) => {
+                self.withheld_duration += elapsed;
+                self.withheld_token = Some(token);
+            }
+            None if self.is_transfer_overdue(chain, demand.now, state) => {}
+            None => self.withheld_duration = Duration::ZERO,
+        }
         let Some(cause) = find_cause(chain, demand, state) else {
             self.cause = None;
             return false;
@@ -128,6 +136,14 @@ impl Trigger {
             self.backoff_exponent = MAX_BACKOFF_EXPONENT.min(self.backoff_exponent + 1);
         }
         is_due
+    }
+
+    /// Whether `chain` still owns a token that it has withheld for `TRANSFER_TIMEOUT`. The timer then
+    /// pauses between requests: a client that retries at each sibling stays at none for a whole backoff.
+    fn is_transfer_overdue(&self, chain: NodeId, now: Duration, state: &DurableState) -> bool {
+        self.withheld_duration >= TRANSFER_TIMEOUT
+            && now < self.caused_at + BACKOFF_RESET_DURATION
+            && self.withheld_token.is_some_and(|token| state.find_owner(token) == Some(chain))
     }
 }
 
@@ -181,7 +197,7 @@ fn find_cause(node: NodeId, demand: &Demand, state: &DurableState) -> Option<Cau
     }
     // M9: no handover would be delivered.
     let is_sealing = state.governance().list_approved_seals().iter().any(|seal| seal.chain == node);
-    if is_sealing || (chain.is_closed() && !demand.awaited_owners.contains(&node)) {
+    if is_sealing || (chain.is_closed() && !demand.awaited_owners.contains_key(&node)) {
         None
     } else if is_overdue {
         Some(Cause::Overdue(incarnation))
@@ -189,7 +205,7 @@ fn find_cause(node: NodeId, demand: &Demand, state: &DurableState) -> Option<Cau
         Some(Cause::Fork)
     } else if state.is_cut_missing(node) {
         Some(Cause::MissingCut(chain.delivered_height().0))
-    } else if demand.awaited_owners.contains(&node) {
+    } else if demand.awaited_owners.contains_key(&node) {
         let counter = demand.tally.get_newest_ack(node).map_or(0, |ack| ack.statement.counter);
         Some(Cause::Silence(demand.peers.get_last_received_time(node), counter))
     } else {
