@@ -45,3 +45,11 @@ superseded chain then has only its share. The test had no report of held bytes, 
 
 Private messages and the key directory, look-ups and `--exec`, PKCS #11, dissemination, the rewritten tally and confirmation queue, the storage side of compaction and of `FindHeader`, the archive of a predecessor,
 protocol versions in the handshake, the models, most of the producer's retry path, and the search for legacy copies. No released certificate was verified for this check, and no real process was run.
+
+## Seeds and earlier reproductions at e0fb85a
+
+Of 3,000 fresh seeds from 900000, two stalled: [rotating_client_prevents_takeover](bugs/rotating_client_prevents_takeover.md) and
+[moving_floor_blocks_rejoin](bugs/moving_floor_blocks_rejoin.md). None violated a rule of safety.
+
+111 of the 113 scripts that reproduce earlier bugs passed. `conflicts_depend_on_collation` needs two contents under one number, which tokens exclude.
+`altered_archive_index` failed in its set-up, because an index now ends with delivery times. A copy that keeps that trailer passed.
