@@ -241,18 +241,25 @@ async fn node_stops_reading_requests_while_the_client_reads_no_receipts() {
     for numbers in [1..=200, 201..=400, 401..=600, 601..=800, 801..=1000] {
         requests.push(prepare_large_certificates(&client, "bulk", numbers).await);
     }
-    requests.extend((1001..=1040).map(|number| create_large_request("bulk", number)));
-    let mut call = PublishCall::open(&client, stream::iter(requests)).await;
-    // The node reads 0 to 29 further requests before the receipts block it, because the fifth
-    // request keeps 3.3 MiB of the stream's 32 MiB. The required message has sequence 1.
+    let (request_sender, later_requests) = futures::channel::mpsc::unbounded(); // 40 requests
+    let mut call = PublishCall::open(&client, stream::iter(requests).chain(later_requests)).await;
+    let publish_order = async |number| {
+        let call = publish_all(&client, [create_request("orders", number..=number)]).await;
+        call.assert_certified(number..=number);
+    };
+    // The required message has sequence 1.
     wait_for_status(&client, |status| status.delivered[0].sequence > 1000).await;
-    for number in 1..=20 {
-        publish_all(&client, [create_request("orders", number..=number)])
-            .await
-            .assert_certified(number..=number);
+    // Receipts follow the chain's order, so the stream has all of its own before any later request.
+    publish_order(1).await;
+    for number in 1001..=1040 {
+        request_sender.unbounded_send(create_large_request("bulk", number)).unwrap();
     }
-    let bulk_count = get_status(&client).await.delivered[0].sequence - 21;
-    assert!(bulk_count <= 1029, "{bulk_count}");
+    drop(request_sender);
+    for number in 2..=21 {
+        publish_order(number).await;
+    }
+    let bulk_count = get_status(&client).await.delivered[0].sequence - 22;
+    assert_eq!(bulk_count, 1000);
     call.read_to_end().await.unwrap();
     call.assert_certified(1..=1040);
 }
