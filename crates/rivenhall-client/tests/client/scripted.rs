@@ -296,6 +296,7 @@ impl BroadcastService for Service {
         let response_streams = requests.map(move |request| {
             let (session, mut call) = (request.session, None);
             if request.opens_session {
+                // Bounded by the window of the producer under test.
                 let (request_sender, requests) = futures::channel::mpsc::unbounded();
                 let (responses, receiver) = mpsc::channel(CHANNEL_CAPACITY);
                 let stream = requests.boxed();

@@ -30,6 +30,7 @@ struct SessionRecord {
 
 impl SessionsCall {
     async fn open(client: &GrpcClient) -> Self {
+        // Bounded by the requests that a test sends.
         let (requests, receiver) = mpsc::unbounded();
         let responses = client.clone().publish_sessions(receiver).await.unwrap().into_inner();
         Self { requests, responses, sessions: BTreeMap::new() }
