@@ -2,7 +2,7 @@
 
 Senders publish as Zipf-skewed Poisson processes, and send one batch in each interval in which
 they have a message. All nodes deliver a batch at the end of its interval. Heights start where
-they would be after a day. See journal/dependency-representation.md.
+they would be after a day. See journal/decisions/dependency-representation.md.
 """
 
 import math

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs a scenario of 4 nodes on 4 cores, while nodes 0 and 1 share the first one with busy loops
-# (journal/publisher-overload.md).
+# (journal/decisions/publisher-overload.md).
 #
 #   experiments/starve_firm.sh target/release scenarios/publisher-spike.toml FIRST_CORE LOOP_COUNT
 set -euo pipefail

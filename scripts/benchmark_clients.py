@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times the client data path on 4 local nodes, and prints a Markdown table (docs/performance.md).
+"""Times the client data path on 4 local nodes as a Markdown table (docs/design/performance.md).
 
 CPU is in microseconds per message: that of node 0, which serves the clients under test, and that
 of all clients together.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plots the completion latency in testbed reports (docs/performance.md). Needs matplotlib.
+"""Plots the completion latency in testbed reports (docs/design/performance.md). Needs matplotlib.
 
 `load` draws one point per phase against its rate. `timeline` draws one point per second, above the
 number of nodes that are not current. `nodes` and `loss` draw latency and cost, with one point per

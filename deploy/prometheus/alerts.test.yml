@@ -14,7 +14,7 @@ tests:
           - exp_labels: { severity: critical, job: rivenhall }
             exp_annotations:
               summary: "The node does not answer."
-              runbook: docs/runbook.md#why-is-it-stuck
+              runbook: docs/operations/runbook.md#why-is-it-stuck
 
   - interval: 1m
     input_series:
@@ -27,7 +27,7 @@ tests:
           - exp_labels: { severity: critical }
             exp_annotations:
               summary: "Too few nodes are available to certify a message."
-              runbook: docs/runbook.md#lost-quorum
+              runbook: docs/operations/runbook.md#lost-quorum
 
   - interval: 1m
     input_series:
@@ -40,7 +40,7 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations:
               summary: "One more failure stops certification."
-              runbook: docs/runbook.md#lost-quorum
+              runbook: docs/operations/runbook.md#lost-quorum
 
   - interval: 1m
     input_series:
@@ -54,7 +54,7 @@ tests:
           - exp_labels: { severity: critical }
             exp_annotations:
               summary: "The node has a quorum, but refuses publishes or is not current."
-              runbook: docs/runbook.md#why-is-it-stuck
+              runbook: docs/operations/runbook.md#why-is-it-stuck
 
   - interval: 1m
     input_series:
@@ -67,7 +67,7 @@ tests:
           - exp_labels: { severity: warning, member: "3" }
             exp_annotations:
               summary: "Node 3 is unreachable."
-              runbook: docs/runbook.md#why-is-it-stuck
+              runbook: docs/operations/runbook.md#why-is-it-stuck
 
   - interval: 1m
     input_series:
@@ -81,7 +81,7 @@ tests:
           - exp_labels: { severity: warning, member: "3" }
             exp_annotations:
               summary: "Node 3 lags by over 30 seconds."
-              runbook: docs/runbook.md#why-is-it-stuck
+              runbook: docs/operations/runbook.md#why-is-it-stuck
 
   - interval: 1m
     input_series:
@@ -95,7 +95,7 @@ tests:
           - exp_labels: { severity: warning, member: "3" }
             exp_annotations:
               summary: "The chain of node 3 is blocked."
-              runbook: docs/runbook.md#why-is-it-stuck
+              runbook: docs/operations/runbook.md#why-is-it-stuck
 
   - interval: 1m
     input_series:
@@ -108,7 +108,7 @@ tests:
           - exp_labels: { severity: critical, member: "3" }
             exp_annotations:
               summary: "Node 3 has signed two histories."
-              runbook: docs/runbook.md#compromised-node
+              runbook: docs/operations/runbook.md#compromised-node
 
   - interval: 1m
     input_series:
@@ -121,7 +121,7 @@ tests:
           - exp_labels: { severity: critical, member: "3" }
             exp_annotations:
               summary: "Node 3 has reused a producer sequence for other content."
-              runbook: docs/runbook.md#compromised-node
+              runbook: docs/operations/runbook.md#compromised-node
 
   - interval: 1m
     input_series:
@@ -134,7 +134,7 @@ tests:
           - exp_labels: { severity: warning, member: "3" }
             exp_annotations:
               summary: "Node 3 has sent invalid messages."
-              runbook: docs/runbook.md#compromised-node
+              runbook: docs/operations/runbook.md#compromised-node
 
   - interval: 1m
     input_series:
@@ -148,7 +148,7 @@ tests:
           - exp_labels: { severity: warning, holder: node 3, firm: beta }
             exp_annotations:
               summary: "Publishing stops in 2h 0m 0s: node 3 of beta holds data."
-              runbook: docs/runbook.md#full-disk
+              runbook: docs/operations/runbook.md#full-disk
       - { alertname: RivenhallPublishingStopsSoon, eval_time: 20m }
       - alertname: RivenhallPublishingStopsSoon
         eval_time: 21m
@@ -156,7 +156,7 @@ tests:
           - exp_labels: { severity: critical, holder: node 3, firm: beta }
             exp_annotations:
               summary: "Publishing stops in 13m 0s: node 3 of beta holds data."
-              runbook: docs/runbook.md#full-disk
+              runbook: docs/operations/runbook.md#full-disk
 
   - interval: 1m
     input_series:
@@ -171,7 +171,7 @@ tests:
           - exp_labels: { severity: warning, firm: beta }
             exp_annotations:
               summary: "The held messages of beta exceed its share of the disk."
-              runbook: docs/runbook.md#full-disk
+              runbook: docs/operations/runbook.md#full-disk
       - { alertname: RivenhallConsumerNeverConnected, eval_time: 1m }
       - alertname: RivenhallConsumerNeverConnected
         eval_time: 2m
@@ -179,7 +179,7 @@ tests:
           - exp_labels: { severity: warning, consumer: ledgr }
             exp_annotations:
               summary: "Consumer ledgr has never connected, and holds every message."
-              runbook: docs/runbook.md#full-disk
+              runbook: docs/operations/runbook.md#full-disk
 
   - interval: 1m
     input_series:
@@ -192,7 +192,7 @@ tests:
           - exp_labels: { severity: warning, consumer: ledger }
             exp_annotations:
               summary: "Consumer ledger is behind and is not catching up."
-              runbook: docs/runbook.md#full-disk
+              runbook: docs/operations/runbook.md#full-disk
 
   - interval: 1m
     input_series:
@@ -205,7 +205,7 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations:
               summary: "`rivenhall status` shows a warning."
-              runbook: docs/runbook.md#why-is-it-stuck
+              runbook: docs/operations/runbook.md#why-is-it-stuck
 
   - interval: 1m
     input_series:
@@ -218,7 +218,7 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations:
               summary: "The disk or the archive has returned damaged data."
-              runbook: docs/runbook.md#lost-disk
+              runbook: docs/operations/runbook.md#lost-disk
 
   - interval: 1m
     input_series:
@@ -231,7 +231,7 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations:
               summary: "The node cannot write or verify its archive."
-              runbook: docs/runbook.md#full-disk
+              runbook: docs/operations/runbook.md#full-disk
 
   - interval: 1m
     input_series:
@@ -244,7 +244,7 @@ tests:
           - exp_labels: { severity: critical }
             exp_annotations:
               summary: "The node's TLS certificate expires within a week."
-              runbook: docs/runbook.md#expired-certificate
+              runbook: docs/operations/runbook.md#expired-certificate
 
   - interval: 1m
     input_series:
@@ -258,7 +258,7 @@ tests:
           - exp_labels: { severity: warning, client: ledger }
             exp_annotations:
               summary: "The TLS certificate of client ledger expires within a week."
-              runbook: docs/runbook.md#expired-certificate
+              runbook: docs/operations/runbook.md#expired-certificate
 
   - interval: 1m
     input_series:
@@ -273,7 +273,7 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations:
               summary: "The p99 of receipts exceeds 1 s."
-              runbook: docs/runbook.md#why-is-it-stuck
+              runbook: docs/operations/runbook.md#why-is-it-stuck
 
   - interval: 1m
     input_series:
@@ -286,4 +286,4 @@ tests:
           - exp_labels: { severity: critical }
             exp_annotations:
               summary: "A write or sync of the log does not finish."
-              runbook: docs/runbook.md#why-is-it-stuck
+              runbook: docs/operations/runbook.md#why-is-it-stuck

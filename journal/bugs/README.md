@@ -5,7 +5,7 @@ The groups are model-labelled. The project's [README](../../README.md) lists wha
 
 ## Producer numbers
 
-Reservations, checks and copies, which [tokens](../tokens.md) have replaced.
+Reservations, checks and copies, which [tokens](../decisions/tokens.md) have replaced.
 
 - [batch_interval_starves_named_producer](batch_interval_starves_named_producer.md)
 - [bulk_traffic_starves_named_producer](bulk_traffic_starves_named_producer.md): checks expired behind the node's own batches

@@ -15,8 +15,8 @@ Found by a model tester that ran the scenarios. The bug is open.
   | Active segment | 2 | 2 |
   | Sum, against about 99.5 | 103 | 91 to 95 |
 
-  No space is leaked. The formulas of docs/capacity.md give `H` = 91 MiB for this budget, and at least 94 MiB for this load before any batch is
-  counted. So the scenario asks for more than the documents promise. It was [sized](../shards.md#the-capacity-of-absent-membertoml) before shares existed.
+  No space is leaked. The formulas of docs/operations/capacity.md give `H` = 91 MiB for this budget, and at least 94 MiB for this load before any batch is
+  counted. So the scenario asks for more than the documents promise. It was [sized](../decisions/shards.md#the-capacity-of-absent-membertoml) before shares existed.
 - **Attempts.** At first none was built. By calculation, rewriting carry files earlier gains under 3 MiB, and dropping the signatures from outlines 1.5 MiB;
   neither suffices alone. A real margin needs outlines without a header per batch, which changes snapshots and the data format.
   [Garbage in carry files](carry_garbage_is_held.md) is now freed and not charged. One run on 4 shared cores before that, and
@@ -25,6 +25,6 @@ Found by a model tester that ran the scenarios. The bug is open.
   certificates. That is 1.18 `H`, and the documents promise a firm's share only up to 0.66 `H`. The absence alone takes 0.97 `H`.
   By calculation, a replacement that fills `H` and still passes twice the budget during the absence needs about 224 MiB and 39 s of absence.
 - **Test.** `tests/known_bugs/scripts/absent_member_exceeds_share.py` is expected to fail. The scenario is unchanged, and CI does not run it.
-- **That replacement was rejected** by an [independent check](../changed-tests.md): it passes only by diluting the fixed overhead.
+- **That replacement was rejected** by an [independent check](../measurements/changed-tests.md): it passes only by diluting the fixed overhead.
   Both versions ran once at 4f361cd with `--max-backlog 2000`, at a load average near 100. Neither had a violation or `SHARE_EXCEEDED`, and both failed on
   other refusals. The original did not drain either: its publishers got `TOO_OLD_TO_COMPARE` 566 times, probably for messages that were already compacted.

@@ -2,7 +2,7 @@
 
 Found by a model developer, while accounting for [the absent-member scenario](absent_member_exceeds_share.md).
 
-**Symptom.** Carry files took up to 9.8 MiB per node there, although docs/capacity.md allows 8 MiB for open ranges.
+**Symptom.** Carry files took up to 9.8 MiB per node there, although docs/operations/capacity.md allows 8 MiB for open ranges.
 
 **Cause.** A carry file was rewritten only once over half of it was unreferenced, even on a full disk. That garbage did not count as
 reclaimable either, so each byte of it lowered every firm's share by eight.

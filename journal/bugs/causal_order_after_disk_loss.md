@@ -7,7 +7,7 @@ delivered earlier.
 
 **Cause.** `state/recovery.rs` counts a tip as superseded at an announcement, although the opening can still extend it.
 
-**Fix.** Rule B9; [confirmation](../confirmation.md) has the design and the cost. What a client has seen is delivered at q nodes,
+**Fix.** Rule B9; [confirmation](../decisions/confirmation.md) has the design and the cost. What a client has seen is delivered at q nodes,
 so a recovery delivers it before the node publishes (S4).
 
 **Test.** `b9_recovery_fetches_a_shown_message_from_its_only_honest_holder`, and the simulator's check of each completed

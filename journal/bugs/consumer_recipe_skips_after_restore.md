@@ -2,7 +2,7 @@
 
 Found by a model tester of the ledger and the recipes.
 
-**Symptom.** After its database was restored to a state without a cursor, the consumer example of docs/client.md applied a
+**Symptom.** After its database was restored to a state without a cursor, the consumer example of docs/usage/client.md applied a
 cancellation and never its order.
 
 **Cause.** The example fell back to the nodes' committed cursor. The document was the bug.

@@ -1,10 +1,10 @@
 # Bug: deployment_guide_stops
 
-Found by a model tester who followed `docs/deployment.md`.
+Found by a model tester who followed `docs/operations/deployment.md`.
 
 **Symptom.** Publishing stops for good once the disks are full.
 
-**Cause.** The generated nodes declare no consumer, so they keep every message for [`default`](../default-retention.md). Neither client of the page was
+**Cause.** The generated nodes declare no consumer, so they keep every message for [`default`](../decisions/default-retention.md). Neither client of the page was
 permitted to commit that name, and the page started no consumer. Its test published one message.
 
 **Fix.** `client issue` permits `default` to a client with `--subscribe`, unless it has `--consumer` or `--admin`. The permission is written to

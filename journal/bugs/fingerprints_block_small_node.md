@@ -13,4 +13,4 @@ Found by a model tester of the core.
   none, so one node's stall could become that of every node that needs `f+1` attestations.
 - **Test.** `tests/known_bugs/scripts/fingerprints_block_small_node.py` is expected to fail. In it, the node catches up once its budget is raised.
 
-**Closed** by [tokens](../tokens.md), which deleted its script or test. No fingerprint outlives its message.
+**Closed** by [tokens](../decisions/tokens.md), which deleted its script or test. No fingerprint outlives its message.

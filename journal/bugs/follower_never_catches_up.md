@@ -1,6 +1,6 @@
 # Bug: follower_never_catches_up
 
-Found by a model developer in the simulator, while looking for the cause of a slow cold start ([packet-loss](../packet-loss.md)). It was
+Found by a model developer in the simulator, while looking for the cause of a slow cold start ([packet-loss](../decisions/packet-loss.md)). It was
 not reproduced on real processes.
 
 **Symptom.** After a burst or an outage, a follower far from a busy sender stayed behind although its links had twice the capacity

@@ -2,7 +2,7 @@
 
 Found by a model tester of the clients.
 
-**Symptom.** At SIGTERM, 7 and 3 of 80 open calls ended with `CANCELLED`. docs/api.md calls that final, so a gRPC client gave up during a
+**Symptom.** At SIGTERM, 7 and 3 of 80 open calls ended with `CANCELLED`. docs/usage/api.md calls that final, so a gRPC client gave up during a
 rolling restart. The Rust and Python clients retried.
 
 **Cause.** The stop dropped calls and connections in any order. HTTP/2 resets the stream of a dropped call, and a connection that still ran sent that.

@@ -2,7 +2,7 @@
 
 Found by a model tester of the clients.
 
-**Symptom.** `dependency_timeout=math.inf` raised `InvalidInputError`, although docs/python.md allowed it for every timeout.
+**Symptom.** `dependency_timeout=math.inf` raised `InvalidInputError`, although docs/usage/python.md allowed it for every timeout.
 
 **Cause.** The document. A node waits at most 600 s for a dependency, and the client's tests require the error.
 

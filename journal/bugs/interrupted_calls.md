@@ -9,7 +9,7 @@ interrupted read could drop a message.
 
 **Fix.** That window cannot be closed. Making the methods native would only move the exception into the caller's frame, before
 it has stored the result. `Producer.publish_count` and `Subscriber.read_count` change in the same native call as the effect, and
-docs/python.md says how to use them. The first read loop subscribed again after every interrupt, and made no progress at
+docs/usage/python.md says how to use them. The first read loop subscribed again after every interrupt, and made no progress at
 one signal per 0.3 ms.
 
 **Test.** `test_documented_loops_are_exactly_once_under_interrupts` replaces the tester's script, with the same signals and

@@ -4,7 +4,7 @@ Found by a model tester of the ledger and the recipes.
 
 **Symptom.** `cat a b | rivenhall publish --lines` certified the byte-order mark of the second file.
 
-**Cause.** Only line 1 was stripped, and a unit test asserted that, against docs/cli.md.
+**Cause.** Only line 1 was stripped, and a unit test asserted that, against docs/usage/cli.md.
 
 **Fix.** Every line is stripped. A mark within a line, which results if the first file has no final line ending, is refused.
 

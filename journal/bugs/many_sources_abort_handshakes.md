@@ -1,6 +1,6 @@
 # Bug: many_sources_abort_handshakes
 
-Admitted in [peer-handshakes](../peer-handshakes.md), and reproduced by a model developer.
+Admitted in [peer-handshakes](../decisions/peer-handshakes.md), and reproduced by a model developer.
 
 **Symptom.** While 300 addresses kept connecting to a node's peer port, its three peers, behind a proxy with a delay, did not
 connect within 26 s. One member with an IPv6 /48 has enough addresses.

@@ -13,7 +13,7 @@ Found by simulator seed 901663 at e0fb85ac: "P1, P5: node 0 has delivered [1192,
 
 The first guess, a livelock of takeovers between the siblings, was wrong: chains 0 and 1 stay in one incarnation from 8.5 s on.
 
-The [manual](../../docs/retention.md#when-a-node-is-full) has the peers reinstate the node *before* the restart, which stops their floors. The simulator's
+The [manual](../../docs/operations/retention.md#when-a-node-is-full) has the peers reinstate the node *before* the restart, which stops their floors. The simulator's
 operator (`clients/rejoin.rs`) reinstates only *after* the skip, which usually succeeds because the floors stop when the producers finish.
 
 The product has two faults of its own:

@@ -79,11 +79,11 @@ thus possible, and has not been attempted in code.
 
 ## With takeovers
 
-A sibling now signs the closing batch, without a restart ([takeovers](../takeovers.md)). A split without `q-1` reports on one branch remains.
+A sibling now signs the closing batch, without a restart ([takeovers](../decisions/takeovers.md)). A split without `q-1` reports on one branch remains.
 
-**Since [tokens](../tokens.md),** a fork without a majority blocks the producers of that chain at once, and new names if it owns the namespace.
+**Since [tokens](../decisions/tokens.md),** a fork without a majority blocks the producers of that chain at once, and new names if it owns the namespace.
 
 ## With seals
 
-The firms remove the node and [seal its chain](../membership.md#seals-without-endorsements) below the fork, after every voter has stopped there. A hidden certificate of either branch then delivers
+The firms remove the node and [seal its chain](../decisions/membership.md#seals-without-endorsements) below the fork, after every voter has stopped there. A hidden certificate of either branch then delivers
 nothing, and the heir owns the tokens. `m9_seal_frees_the_firm_of_a_forked_chain_without_a_majority` replaces the test that was expected to fail: it asserts the same stall, and then its end.

@@ -2,7 +2,7 @@
 
 Found by a model tester of the clients.
 
-**Symptom.** The publish algorithm of docs/api.md never timed out while all nodes were down, and could not send 2,500 waiting
+**Symptom.** The publish algorithm of docs/usage/api.md never timed out while all nodes were down, and could not send 2,500 waiting
 messages.
 
 **Cause.** A failed connection skipped the timeout and the backoff, and the page put all waiting messages in one request.

@@ -30,4 +30,4 @@ close it: a node stores one branch, and the closing batch may extend the other. 
 
 ## With takeovers
 
-A sibling's handover now certifies or drops the superseded batches, and the copies are gone ([takeovers](../takeovers.md)).
+A sibling's handover now certifies or drops the superseded batches, and the copies are gone ([takeovers](../decisions/takeovers.md)).

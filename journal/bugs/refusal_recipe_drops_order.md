@@ -2,7 +2,7 @@
 
 Found by a model tester of the ledger and the recipes.
 
-**Symptom.** After exit status 3, publishing the remaining lines as docs/cli.md said gave a duplicate receipt for an order that
+**Symptom.** After exit status 3, publishing the remaining lines as docs/usage/cli.md said gave a duplicate receipt for an order that
 equalled line 1. It was never delivered.
 
 **Cause.** The remainder started at number 1 again, and no error named the next number.

@@ -5,7 +5,7 @@ Found by a model tester of the protocol's fixes.
 **Symptom.** Among seven nodes in three regions, one is paused, and two regions reach each other only through the third. A sender had no
 receipt within 14 s, although it had delivered the message. 7fc9b6a took 1.3 s, as does a run without the pause.
 
-**Cause.** A node could fetch a certificate from any peer, but a report of [B9](../confirmation.md) only from its signer. Otherwise reports
+**Cause.** A node could fetch a certificate from any peer, but a report of [B9](../decisions/confirmation.md) only from its signer. Otherwise reports
 came through feeds, and nothing moved those: a node's own batch starts no detour, a lease needs recurring fetches, and a committee
 without relays has no detours. Another sender's batch does start a detour, but subscribers waited too if its peer withheld acks.
 

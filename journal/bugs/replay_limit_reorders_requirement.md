@@ -20,4 +20,4 @@ while one of those indexes is lost. Before it extends the limit, it waits until 
 the fix. `check_unbounded_reads` fails with seed 9030, which was not run without the fix at first.
 It fails that way too; see [replay_misorders_after_disk_losses](replay_misorders_after_disk_losses.md).
 
-**Replaced.** That lookup covered only the node's own firm. [replay-order](../replay-order.md) removes the limit instead.
+**Replaced.** That lookup covered only the node's own firm. [replay-order](../decisions/replay-order.md) removes the limit instead.

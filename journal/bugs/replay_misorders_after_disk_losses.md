@@ -16,11 +16,11 @@ with `until`, and in 1 of 9,031 without. Both also fail without the fix of [repl
 
 **Fix.**
 
-1. A replay omits nothing that its cursor does not cover: see [replay-order](../replay-order.md). `reader/replay_order.rs` is deleted.
+1. A replay omits nothing that its cursor does not cover: see [replay-order](../decisions/replay-order.md). `reader/replay_order.rs` is deleted.
 2. The cursor passes messages beyond the end only in the order of the source.
 3. A number counts as provided only if the batch shows it before any message that requires it.
 
-Every source also has a last [check](../replay-order.md#the-check) before a batch is shown.
+Every source also has a last [check](../decisions/replay-order.md#the-check) before a batch is shown.
 
 **Failed attempt.** For the third cause, ignoring hidden messages made a batch wait for its own first message, and a valid read got `CyclicEnd` (seed 60).
 

@@ -1,6 +1,6 @@
 # `restart_withholds_receipt`: a restarted node without a quorum refused a confirmed message's retry
 
-Found by a model that compared the fix of [recovering_node_compares_retries](recovering_node_compares_retries.md) with `docs/api.md`.
+Found by a model that compared the fix of [recovering_node_compares_retries](recovering_node_compares_retries.md) with `docs/usage/api.md`.
 
 - **How it showed.** The retry got `NO_QUORUM` instead of its original receipt.
 - **Cause.** That fix compared nothing until the node was active, because its log might be incomplete. But a confirmed message in an

@@ -26,5 +26,5 @@ So the fixes cost about 7% there, and by extrapolation both commits need syncs o
 A model that did not write them accepted the three as the replacement, and as not quite as strict, for those reasons.
 
 **Failed attempts.** On a machine with a load average of 100, a run on a tmpfs got `SHARE_EXCEEDED` too, since its consumers were a second behind.
-So neither a tmpfs nor allowing only `OVERLOADED` suffices. The backlog limit alone was [judged weaker](../changed-tests.md).
+So neither a tmpfs nor allowing only `OVERLOADED` suffices. The backlog limit alone was [judged weaker](../measurements/changed-tests.md).
 It has limits too: on that machine, runs at 1,740/s with a limit of 4,000, and at 694/s with 2,000, still had refusals.

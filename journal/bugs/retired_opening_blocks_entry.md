@@ -1,6 +1,6 @@
 # `retired_opening_blocks_entry`: one liar could stop the committee at a retirement
 
-Found by reading M8 ([checks of keys and sending](../checks-of-keys-and-sending.md)), and confirmed with four replicas. It needs no removed key.
+Found by reading M8 ([checks of keys and sending](../measurements/checks-of-keys-and-sending.md)), and confirmed with four replicas. It needs no removed key.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # `retired_opening_blocks_voter`: an absent voter never publishes again (open)
 
-Found by reading M8 ([checks of keys and sending](../checks-of-keys-and-sending.md)), and confirmed with four replicas.
+Found by reading M8 ([checks of keys and sending](../measurements/checks-of-keys-and-sending.md)), and confirmed with four replicas.
 
 ## Cause
 

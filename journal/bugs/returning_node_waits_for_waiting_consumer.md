@@ -22,4 +22,4 @@ Found by a model tester of storage. It is the remainder of [`recovery_waits_for_
   the message could repeat it. The node would have to search attested outlines of batches that it has not delivered; that was not attempted.
   `tests/known_bugs/scripts/returning_node_waits_for_waiting_consumer.py` still fails with `--lost-disk`. Without that flag, it must pass.
 
-**Closed** by [tokens](../tokens.md), which deleted its script or test. A cursor that is ahead can cover no copy, so a full node serves it.
+**Closed** by [tokens](../decisions/tokens.md), which deleted its script or test. A cursor that is ahead can cover no copy, so a full node serves it.

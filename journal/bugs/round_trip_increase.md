@@ -5,7 +5,7 @@ Found by a model tester of the protocol.
 **Symptom.** After the round trip rose from 20 to 100 ms, peer connections carried 140 messages/s instead of 500 for five minutes,
 in 6 of 9 runs.
 
-**Cause.** The [periodic restart](../congestion-control.md) of BBR reloads the socket's minimum round trip, which lasts 300 s, and
+**Cause.** The [periodic restart](../decisions/congestion-control.md) of BBR reloads the socket's minimum round trip, which lasts 300 s, and
 keeps BBR from measuring a new one.
 
 **Fix.** A connection is restarted only while its smoothed round trip is within a quarter of that minimum. Any other connection

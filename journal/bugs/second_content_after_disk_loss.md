@@ -8,7 +8,7 @@ were delivered.
 **Cause.** `state/siblings.rs` ignores a chain's acked numbers once its recovery is announced, and no other node had delivered
 the first content.
 
-**Fix.** Rule B9; [confirmation](../confirmation.md) has the design and the cost. A number with a receipt is delivered at q nodes,
+**Fix.** Rule B9; [confirmation](../decisions/confirmation.md) has the design and the cost. A number with a receipt is delivered at q nodes,
 and a check (D6) counts delivered numbers on any chain.
 
 **Test.** `b9_receipt_needs_reports_of_a_quorum_and_a_durable_confirmation`, and the simulator's check of D6, which no longer

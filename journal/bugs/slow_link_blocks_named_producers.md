@@ -26,4 +26,4 @@ Found by a model tester of the clients. The tester's case is fixed. The rest is 
 | Longer reservations | Not built. A restart, a failover and each turn of a liar would take as much longer, and this queue outgrows any limit. |
 | Send the requests of checks ahead of batches too | Not built, because it is unsafe, as above. |
 
-**Closed** by [tokens](../tokens.md), which deleted its script or test. An owner needs no reservation.
+**Closed** by [tokens](../decisions/tokens.md), which deleted its script or test. An owner needs no reservation.

@@ -13,4 +13,4 @@ The extension stays, because two receipts for one number are worse than this del
 
 **Test.** `tests/known_bugs/scripts/slow_sibling_delays_named_producer.py` is expected to fail.
 
-**Closed** by [tokens](../tokens.md), which deleted its script or test. There are no yields to extend.
+**Closed** by [tokens](../decisions/tokens.md), which deleted its script or test. There are no yields to extend.

@@ -2,7 +2,7 @@
 
 Found by a model tester of the ledger and the recipes.
 
-**Symptom.** A filtered consumer that followed docs/api.md got 0 of 100,000 messages from the nodes that it had filled.
+**Symptom.** A filtered consumer that followed docs/usage/api.md got 0 of 100,000 messages from the nodes that it had filled.
 
 **Cause.** The page said to leave a node that is not ready. Both nodes were unready because of this consumer.
 

@@ -15,7 +15,7 @@ condition of stability.
 ## Fix
 
 Neither does any more, and nor does `--rejoin`. The timeouts existed because a liar can state another release to each peer, so
-that no `f+1` agree. The first unbuilt option of [snapshots](../snapshots.md) closes that: peers already store each member's signed
+that no `f+1` agree. The first unbuilt option of [snapshots](../decisions/snapshots.md) closes that: peers already store each member's signed
 release, and now forward it on request. A position is stable if `f+1` peers say so, or if every member has signed it. Sending all
 proofs with each offer would take space quadratic in the committee's size.
 

@@ -60,4 +60,4 @@ a fault, for a backlog of up to 10 s. A node that has crashed or is cut off send
 
 An application that stores each instruction before publishing it, and retries with that content, is not affected.
 
-**Closed** by [tokens](../tokens.md), which deleted its script or test. `o5_failover_waits_for_the_handover_that_drops_the_unsent_batch` tests it.
+**Closed** by [tokens](../decisions/tokens.md), which deleted its script or test. `o5_failover_waits_for_the_handover_that_drops_the_unsent_batch` tests it.

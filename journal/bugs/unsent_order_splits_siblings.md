@@ -8,4 +8,4 @@ Found by a model tester of the fix of [`returning_node_waits_for_waiting_consume
   hang that it prevents does not end by itself.
 - **Test.** `tests/known_bugs/scripts/unsent_order_splits_siblings.py` is expected to fail.
 
-**Closed** by [tokens](../tokens.md), which deleted its script or test. G7 is deleted.
+**Closed** by [tokens](../decisions/tokens.md), which deleted its script or test. G7 is deleted.

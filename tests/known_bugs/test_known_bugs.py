@@ -1,4 +1,4 @@
-"""Shows each open bug of docs/known-issues.md on real processes.
+"""Shows each open bug of docs/usage/known-issues.md on real processes.
 
 A script in `scripts` exits 1 while its bug exists, and 0 with `--control`, which leaves out the
 trigger. Once a bug is fixed, test it in the crate that owns it, and delete its script.
@@ -33,7 +33,7 @@ class BugShownError(Exception):
 
 
 # Not strict, because a bug that depends on timing does not show in every run.
-@pytest.mark.xfail(raises=BugShownError, strict=False, reason="in docs/known-issues.md")
+@pytest.mark.xfail(raises=BugShownError, strict=False, reason="in docs/usage/known-issues.md")
 @pytest.mark.parametrize("path", SCRIPT_PATHS, ids=lambda path: path.stem)
 def test_bug_is_fixed(path, tmp_path):
     if path.stem not in DEFAULT_NAMES and not os.environ.get("RIVENHALL_ALL_KNOWN_BUGS"):

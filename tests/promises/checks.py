@@ -26,10 +26,10 @@ from record import (
     Record,
 )
 
-# What docs/capacity.md tells operators to provision.
+# What docs/operations/capacity.md tells operators to provision.
 MAX_MEMORY_BYTES = 2 << 30
 MAX_CLOCK_ERROR_S = 1
-# How far a current node may be behind, according to docs/guarantees.md.
+# How far a current node may be behind, according to docs/usage/guarantees.md.
 MAX_CURRENT_LAG_S = 6
 
 Check = Callable[[Record], Iterator[str]]

@@ -1,4 +1,4 @@
-"""Runs the algorithms of docs/api.md with grpcio, as the author of another client would.
+"""Runs the algorithms of docs/usage/api.md with grpcio, as the author of another client would.
 
 The functions follow the page line by line, so change them together with it.
 """

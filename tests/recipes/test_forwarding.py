@@ -1,4 +1,4 @@
-"""Runs the forwarding recipes of docs/cli.md as they are printed, with a broker that is down."""
+"""Runs the forwarding recipes of docs/usage/cli.md as printed, with a broker that is down."""
 
 import json
 import os
@@ -10,7 +10,7 @@ from pathlib import Path
 from rivenhall import Client
 from rivenhall.testing import LocalCluster
 
-PAGE = (Path(__file__).parents[2] / "docs/cli.md").read_text()
+PAGE = (Path(__file__).parents[2] / "docs/usage/cli.md").read_text()
 [RECIPES] = re.findall(r"## Forwarding messages\n.*?```sh\n(.*?)```", PAGE, re.DOTALL)
 EXEC_RECIPE, COMMIT_RECIPE = RECIPES.split("\n\n")
 MESSAGE_COUNT = 1000

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times subscriptions through each interface against 4 local nodes (docs/performance.md).
+"""Times subscriptions through each interface against 4 local nodes (docs/design/performance.md).
 
 Each reader is a new process at node 3, which has no other client. Its time includes its start.
 A live read follows a publisher at a fixed rate, and a replay follows a restart of the node.

@@ -2,7 +2,7 @@
 //!
 //! A result exists only inside the call that returns it. So a timeout, a signal or a cancellation
 //! can only drop an unfinished future, and the Rust client's cancel safety carries over
-//! (`journal/python-client.md`).
+//! (`journal/decisions/python-client.md`).
 
 use std::io::{Read, Write};
 use std::os::fd::{AsRawFd, RawFd};

@@ -1,4 +1,4 @@
-"""Runs the examples of docs/python.md and docs/api.md as they are printed."""
+"""Runs the examples of docs/usage/python.md and docs/usage/api.md as they are printed."""
 
 import re
 import shutil
@@ -28,7 +28,7 @@ def extract_code_blocks(page: str, language: str) -> list[str]:
 def test_python_examples(cluster: LocalCluster) -> None:
     outputs = [
         subprocess.check_output([sys.executable, "-c", program], text=True)
-        for program in extract_code_blocks("python.md", "python")
+        for program in extract_code_blocks("usage/python.md", "python")
     ]
     assert len(outputs) == 3
     assert all("pay 100 EUR" in output for output in outputs)
@@ -36,7 +36,7 @@ def test_python_examples(cluster: LocalCluster) -> None:
 
 @pytest.mark.skipif(not shutil.which("grpcurl"), reason="grpcurl is not on PATH")
 def test_grpcurl_example(cluster: LocalCluster) -> None:
-    [script] = extract_code_blocks("api.md", "sh")
+    [script] = extract_code_blocks("usage/api.md", "sh")
     [endpoint] = tomllib.loads(cluster.get_profile("node-0").read_text())["endpoints"]
     script = script.replace("127.0.0.1:7101", endpoint["address"])
     result = subprocess.run(["bash", "-ec", script], capture_output=True, text=True, check=False)

@@ -39,7 +39,8 @@ impl StreamSocket for UnixStream {
 }
 
 /// Unlike a `BufReader`, it has a buffer only while that holds unread data. So one thread's
-/// connections use the same memory in turn, and idle ones take none (`journal/peer-transport.md`).
+/// connections use the same memory in turn, and idle ones take none
+/// (`journal/decisions/peer-transport.md`).
 pub struct ReadAheadSocket<S = TcpStream> {
     socket: S,
     /// The runtime that `socket` is registered with.

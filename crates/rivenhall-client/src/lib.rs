@@ -56,5 +56,5 @@ pub use subscriber::{DeliveredMessage, SubscribeOptions, Subscriber};
 
 /// Compiles the example in the manual.
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/client.md")]
+#[doc = include_str!("../../../docs/usage/client.md")]
 struct Manual;

@@ -1,6 +1,6 @@
 //! Multiplication of fixed Ed25519 points by public scalars, as a sum of table entries in SIMD lanes.
-//! `journal/signature-verification.md` compares it with curve25519-dalek, whose tables either read
-//! every entry or still double 256 times.
+//! `journal/decisions/signature-verification.md` compares it with curve25519-dalek, whose tables
+//! either read every entry or still double 256 times.
 //!
 //! The running time depends on the scalars, so this must never be used for signing.
 

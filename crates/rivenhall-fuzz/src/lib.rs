@@ -1,4 +1,5 @@
-//! Fuzz targets for the decoders, and their seed corpora. `journal/verification.md` lists them.
+//! Fuzz targets for the decoders, and their seed corpora. `journal/decisions/verification.md` lists
+//! them.
 
 mod draft;
 mod erasure;

@@ -1,5 +1,5 @@
 //! Abstract models of the rules for membership changes, which share no code with the product.
-//! `journal/membership.md` states the rules, the abstractions and the results.
+//! `journal/decisions/membership.md` states the rules, the abstractions and the results.
 
 mod batches;
 mod check;

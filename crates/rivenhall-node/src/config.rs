@@ -40,7 +40,7 @@ pub struct NodeConfig {
     pub consumers: BTreeSet<ConsumerName>,
     /// Lets a node without consumers delete messages that no application has read, so that it never
     /// fills a disk. It is off because those messages and their certificates are lost; turn it on
-    /// only if no application depends on this node (`journal/default-retention.md`).
+    /// only if no application depends on this node (`journal/decisions/default-retention.md`).
     #[serde(default)]
     pub discard_unread_messages: bool,
     /// Also serves gRPC on this Unix socket, which spares clients on the same machine the encryption.
@@ -48,7 +48,7 @@ pub struct NodeConfig {
     /// Keeps every core busy at idle priority while the node is congested or behind, which lowers the
     /// highest steal by a third to a half. It is off because it would use up a container's CPU quota, and
     /// its gain in latency is unproven. Turn it on if the node has a virtual machine to itself, and steal
-    /// keeps it behind (`journal/catch-up-cost.md`).
+    /// keeps it behind (`journal/decisions/catch-up-cost.md`).
     #[serde(default)]
     pub poll_idle_cores: bool,
     pub listen: ListenAddresses,
@@ -70,7 +70,7 @@ pub struct NetworkConfig {
     pub congestion_control: Option<String>,
     /// Sends parity to other regions for at least this packet loss, which spares the first seconds
     /// of loss their retransmissions. It is 0 because parity costs bytes and CPU; raise it if loss
-    /// comes in short episodes (`journal/packet-loss.md`).
+    /// comes in short episodes (`journal/decisions/packet-loss.md`).
     pub min_loss_per_mille: u8,
     /// Per second, for each connection to another region, and for all datagrams together.
     pub max_remote_rate: ByteSize,
@@ -207,11 +207,12 @@ pub struct ProtocolConfig {
     pub guaranteed_rate: ByteSize,
     /// Receives from every signer directly, without regional relays. That saves up to two hops
     /// inside a region. It is off because it multiplies the bytes across regions by the size of a
-    /// region; turn it on only if those are free and the load is low (`journal/regional-relays.md`).
+    /// region; turn it on only if those are free and the load is low
+    /// (`journal/decisions/regional-relays.md`).
     pub receive_directly: bool,
     /// Waits for TCP's retransmissions under packet loss, instead of sending datagrams with parity.
     /// That saves about half of the bytes across regions while there is loss. It is off because it
-    /// raises p99; turn it on if those bytes matter more (`journal/packet-loss.md`).
+    /// raises p99; turn it on if those bytes matter more (`journal/decisions/packet-loss.md`).
     #[serde(alias = "disable_detours")]
     pub disable_parity: bool,
     /// Set by `node run --rejoin` alone, so that it cannot be forgotten in a file.

@@ -1,5 +1,5 @@
 //! Divides the process's open-file limit, so that accepted connections cannot take the descriptors
-//! of storage and peers (`journal/host-faults.md`).
+//! of storage and peers (`journal/decisions/host-faults.md`).
 
 use rivenhall_protocol::InvalidInput;
 use rustix::process::{Resource, getrlimit};

@@ -2,7 +2,8 @@
 //! as a network card delays its interrupts.
 //!
 //! Input can take effect only at the engine's next timeout, so a sleep ends by then. Handling several
-//! connections per wake-up finds code and state in the CPU's cache (`journal/wake-ups.md`).
+//! connections per wake-up finds code and state in the CPU's cache
+//! (`journal/decisions/wake-ups.md`).
 //!
 //! The state is static, because the runtime's hooks are installed before a node exists.
 

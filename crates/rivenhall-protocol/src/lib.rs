@@ -4,7 +4,7 @@
 //! [`PeerMessage::decode`] and [`SubmissionBuilder`], which do all per-payload work and can run in
 //! parallel. Their results feed the single-threaded [`Replica`].
 //!
-//! Comments cite the rules of `docs/protocol.md` by name, such as B3.
+//! Comments cite the rules of `docs/design/protocol.md` by name, such as B3.
 
 #![forbid(unsafe_code)]
 

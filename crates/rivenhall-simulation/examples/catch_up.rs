@@ -1,5 +1,5 @@
 //! Prints, for each simulated second, the lag and the work of one node that was paused or
-//! stopped under the reference load. `docs/dissemination.md` has the command.
+//! stopped under the reference load. `docs/design/dissemination.md` has the command.
 
 use std::time::Duration;
 

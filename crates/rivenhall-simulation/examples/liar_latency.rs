@@ -1,5 +1,6 @@
 //! Prints what f liars add to honest senders' p99, compared with the same nodes silent, over random
-//! placements in the regions of `data/regions.toml`. `journal/late-chains.md` has the command.
+//! placements in the regions of `data/regions.toml`. `journal/decisions/late-chains.md` has the
+//! command.
 
 use std::time::Duration;
 

@@ -1,5 +1,5 @@
 //! C2: prints the latency of the reference load under a flood or a burst, while a few machines at a
-//! time are short of CPU. `journal/overload.md` has the results.
+//! time are short of CPU. `journal/decisions/overload.md` has the results.
 
 use std::time::Duration;
 

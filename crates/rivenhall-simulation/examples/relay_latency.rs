@@ -1,5 +1,5 @@
 //! Prints latency and traffic for each simulated second of a cluster in the regions of
-//! `data/regions.toml`. `docs/dissemination.md` has the commands.
+//! `data/regions.toml`. `docs/design/dissemination.md` has the commands.
 
 use std::time::Duration;
 

@@ -1,6 +1,6 @@
 //! Prints what one node pays for its peers' traffic, without sockets and TLS. The traffic is signed
 //! beforehand, with the timing of `data/regions.toml`, and arrives through regional relays.
-//! `docs/performance.md` has the commands.
+//! `docs/design/performance.md` has the commands.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;

@@ -1,5 +1,5 @@
 //! Prints the latency, CPU time and traffic of a large committee for each simulated second, in the
-//! regions of `data/regions.toml`. `journal/scale-collapse.md` has commands and results.
+//! regions of `data/regions.toml`. `journal/decisions/scale-collapse.md` has commands and results.
 
 use std::path::PathBuf;
 

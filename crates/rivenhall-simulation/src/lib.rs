@@ -1,6 +1,7 @@
 //! Runs the production protocol and storage against simulated faults and lying members.
 //!
-//! A seed determines a run completely. `docs/testing.md` describes what a run does and checks.
+//! A seed determines a run completely. `docs/design/testing.md` describes what a run does and
+//! checks.
 //!
 //! A commit, read or maintenance step is atomic, so races within the store are not explored. At
 //! most one honest node is abandoned, and never in a seed with archives. An old disk that no peer

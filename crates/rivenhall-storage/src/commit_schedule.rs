@@ -3,7 +3,7 @@
 //! One commit runs at a time, so a backlog makes commits larger and cheaper per message. That costs half
 //! a sync at each step of a message, and a second sync after an own batch. Overlapping commits with tail
 //! copies avoid both, for up to three times the bytes and many times the syncs. So they are used only
-//! on a device that is slow without being busy (`journal/serial-syncs.md`).
+//! on a device that is slow without being busy (`journal/decisions/serial-syncs.md`).
 
 use std::collections::VecDeque;
 use std::time::Duration;

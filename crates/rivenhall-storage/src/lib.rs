@@ -5,7 +5,7 @@
 //! [`StoreWriter`] and a [`StoreReader`] that any number of threads can share. A [`Maintainer`]
 //! does all other file work in the background.
 //!
-//! `docs/storage.md` specifies the file formats and the recovery cases.
+//! `docs/design/storage.md` specifies the file formats and the recovery cases.
 
 mod archive;
 mod cache;

@@ -46,8 +46,8 @@ pub struct StoreOptions {
     /// that keeps up blocks the newest segment for a moment too.
     pub stall_timeout: Duration,
     /// How many threads help an urgent compaction. On a machine that loses a third of its CPU time,
-    /// one thread alone frees only 80 MB/s (see `journal/compaction-cost.md`). With 0, the store
-    /// starts no thread and is deterministic.
+    /// one thread alone frees only 80 MB/s (see `journal/decisions/compaction-cost.md`). With 0,
+    /// the store starts no thread and is deterministic.
     pub extra_compaction_threads: usize,
     /// The upper limit of the segment size, which is derived from the budget.
     pub segment_bytes: u64,
@@ -60,7 +60,7 @@ pub struct StoreOptions {
     /// Appends with `O_DIRECT`, which saves the CPU time of allocating and writing back the page
     /// cache. It is off because recent data beyond the batch cache is then read from the disk, so a
     /// subscriber that falls behind at 100 MB/s may stay behind. Turn it on where small reads are
-    /// fast and memory is scarce (see `journal/log-writes.md`).
+    /// fast and memory is scarce (see `journal/decisions/log-writes.md`).
     pub direct_io: bool,
 }
 

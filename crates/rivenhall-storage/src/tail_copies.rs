@@ -2,7 +2,7 @@
 //!
 //! Syncs of one file wait for each other, but those of different files do not. So a copy lets a
 //! commit end while the segment's sync is still running. It is also the second instance that an own
-//! batch needs. A start writes the copies back (`journal/serial-syncs.md`).
+//! batch needs. A start writes the copies back (`journal/decisions/serial-syncs.md`).
 
 use std::collections::VecDeque;
 

@@ -1,7 +1,7 @@
 //! The store's one writer: overlapping commits, and the switch to the next segment.
 //!
 //! A commit is written at once, and the driver runs its syncs. Commits end in log order, once they
-//! are durable in the segment or in a tail copy (`journal/serial-syncs.md`).
+//! are durable in the segment or in a tail copy (`journal/decisions/serial-syncs.md`).
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -1,6 +1,6 @@
 //! Prints what one real node process costs in a committee of any size. This process plays all of its
 //! peers over TLS, from traffic that is signed beforehand, and a subscriber that commits its cursor.
-//! `docs/performance.md` has the commands.
+//! `docs/design/performance.md` has the commands.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;

@@ -2,7 +2,7 @@
 //!
 //! mimalloc reuses a freed block only after all other free blocks of its page, so a short-lived
 //! buffer is never in the CPU's cache. A stack returns the block that was used last
-//! (`journal/allocator.md`).
+//! (`journal/decisions/allocator.md`).
 
 #![expect(unsafe_code, reason = "`GlobalAlloc` is an unsafe trait")]
 

@@ -27,7 +27,8 @@ use crate::allocator::CachingAllocator;
 use crate::commands::Command;
 use crate::standard_error::StandardError;
 
-/// glibc returns large buffers to the kernel, which zeroes them again (`journal/allocator.md`).
+/// glibc returns large buffers to the kernel, which zeroes them again
+/// (`journal/decisions/allocator.md`).
 #[global_allocator]
 static ALLOCATOR: CachingAllocator = CachingAllocator;
 

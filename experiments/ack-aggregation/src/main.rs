@@ -1,5 +1,6 @@
 //! The CPU time and bytes of one round of acks at one node: all-to-all, against one aggregate per
-//! region. `journal/ack-aggregation.md` has the results. Run it with `cargo run --release`.
+//! region. `journal/decisions/ack-aggregation.md` has the results. Run it with `cargo run
+//! --release`.
 //!
 //! With aggregation, one node of each region proposes a vector of tips. The members that have stored
 //! those batches sign it, and every node receives one vector and one multi-signature per region.

@@ -1,5 +1,5 @@
 //! Prints the time to compute an ack's root, and the size of a certificate, for several hash trees.
-//! `journal/ack-encoding.md` has the results.
+//! `journal/decisions/ack-encoding.md` has the results.
 
 use std::hint::black_box;
 use std::time::Instant;

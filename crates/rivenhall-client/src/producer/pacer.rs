@@ -1,5 +1,5 @@
 //! Spaces a producer's requests while its receipts are late. A node's cost is mostly per request, so a
-//! backlog then lowers the cost per message (`journal/publisher-overload.md`).
+//! backlog then lowers the cost per message (`journal/decisions/publisher-overload.md`).
 
 use std::time::Duration;
 

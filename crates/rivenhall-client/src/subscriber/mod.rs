@@ -41,7 +41,8 @@ pub struct SubscribeOptions {
     /// Returns the messages that match any pattern, or all messages if there is none.
     pub subjects: Vec<SubjectPattern>,
     /// Has the node send each fingerprint. Set it if the application reads most of them, which saves
-    /// it a hash of each payload. It slows a replay from disk (`journal/client-data-path.md`).
+    /// it a hash of each payload. It slows a replay from disk
+    /// (`journal/decisions/client-data-path.md`).
     pub request_fingerprints: bool,
     /// How long the subscriber tries while no node accepts the subscription. `Duration::MAX` never
     /// gives up. It starts again, up to three times, for a node that has a queue of TLS handshakes.

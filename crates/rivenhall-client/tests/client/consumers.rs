@@ -118,7 +118,7 @@ async fn run_documented_consumer(
 #[test]
 fn tested_consumer_is_the_documented_one() {
     let remove_spaces = |text: &str| text.split_whitespace().collect::<String>();
-    let page = include_str!("../../../../docs/client.md");
+    let page = include_str!("../../../../docs/usage/client.md");
     let example = page.split("# async fn run").nth(1).unwrap().split_once('\n').unwrap().1;
     let example = example.split_once("\n# }").unwrap().0;
     assert!(remove_spaces(include_str!("consumers.rs")).contains(&remove_spaces(example)));

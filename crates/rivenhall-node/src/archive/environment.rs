@@ -2,7 +2,7 @@
 //!
 //! `object_store` has several keys for one setting, and ranks them regardless of their source:
 //! `AWS_ENDPOINT_URL_S3` precedes the option `endpoint`. Overriding key by key therefore does not
-//! give the file precedence (`journal/archive-environment.md`).
+//! give the file precedence (`journal/decisions/archive-environment.md`).
 
 use std::str::FromStr;
 

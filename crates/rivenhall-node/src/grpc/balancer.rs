@@ -1,7 +1,7 @@
 //! Assigns the clients' connections to as few threads as can carry them.
 //!
 //! A busy thread handles several events per wake-up, so spreading a moderate load costs CPU time
-//! (see `journal/client-scheduling.md`).
+//! (see `journal/decisions/client-scheduling.md`).
 
 use std::time::{Duration, Instant};
 

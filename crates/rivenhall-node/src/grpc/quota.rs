@@ -1,8 +1,9 @@
 //! The node-wide limits on what clients hold, and each client's and call's share of them.
 //!
-//! A share is a dynamic threshold (see `journal/client-backpressure.md`): a client may hold as much
-//! as it leaves free, and a call as much as it leaves to its client. One client therefore gets at
-//! most half of a quota and one call a third, and some of it always remains for a light user.
+//! A share is a dynamic threshold (see `journal/decisions/client-backpressure.md`): a client may
+//! hold as much as it leaves free, and a call as much as it leaves to its client. One client
+//! therefore gets at most half of a quota and one call a third, and some of it always remains for a
+//! light user.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};

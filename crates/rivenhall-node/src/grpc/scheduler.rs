@@ -1,4 +1,5 @@
-//! Schedules the clients' tasks by the bytes that they transfer (see `journal/client-scheduling.md`).
+//! Schedules the clients' tasks by the bytes that they transfer (see
+//! `journal/decisions/client-scheduling.md`).
 //!
 //! Tokio polls ready tasks in turn, so a subscriber to the whole stream would get one turn for each
 //! thousand of the light publishers'. Here a woken task enters Tokio's queue at once only if it has

@@ -2,7 +2,7 @@
 //!
 //! BBR keeps a window once it has grown, except that every 10 s it cuts it to 4 packets for over
 //! 200 ms. So a connection grows it with padding, and restarts BBR before that timer expires.
-//! `journal/cold-start.md` has the measurements.
+//! `journal/decisions/cold-start.md` has the measurements.
 
 use std::convert::Infallible;
 use std::time::Duration;

@@ -3,7 +3,8 @@
 //!
 //! A node asks for prompt responses only on a new connection, after a silence, and when a client waits. Otherwise it
 //! sends each peer one write per interval, which replaces the connection's keepalive: its own request,
-//! and its response to the peer's last one. `journal/control-traffic.md` has the argument.
+//! and its response to the peer's last one. `journal/decisions/control-traffic.md` has the
+//! argument.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

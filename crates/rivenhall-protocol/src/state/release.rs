@@ -3,7 +3,7 @@
 //!
 //! A consumer commits sequences, possibly in another node's order, while `released` is heights and
 //! must be causally closed. So it moves between *frontiers*: prefixes of this node's own delivery
-//! order, of which a bounded sample is kept (see `journal/released-frontiers.md`).
+//! order, of which a bounded sample is kept (see `journal/decisions/released-frontiers.md`).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

@@ -13,7 +13,7 @@ use crate::types::ids::{Incarnation, NodeId};
 use crate::wire::codec;
 
 /// The leaves under one node of the lowest level. Compared with 2, the root takes 15% less time and
-/// a certificate is 9% larger (`journal/ack-encoding.md`).
+/// a certificate is 9% larger (`journal/decisions/ack-encoding.md`).
 const GROUP_LENGTH: usize = 4;
 
 /// Why a tip is no vote, but only a report for nodes that recover. An honest signer can prove every

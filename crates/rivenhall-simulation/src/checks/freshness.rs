@@ -9,7 +9,7 @@ use rivenhall_protocol::{NodeId, Staleness, VerifiedAck};
 use crate::process::ProcessId;
 use crate::world::World;
 
-/// The bound that `docs/guarantees.md` states, and one tick.
+/// The bound that `docs/usage/guarantees.md` states, and one tick.
 const MAX_LAG: Duration = Duration::from_millis(6100);
 
 /// By signer, the acks of its newest incarnation that a process has received, each with the time on

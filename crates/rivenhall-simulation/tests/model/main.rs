@@ -1,5 +1,5 @@
 //! An exhaustive search for a fork among four nodes, with the production replica. A lying sender
-//! controls the network. `journal/verification.md` has the size of each search.
+//! controls the network. `journal/decisions/verification.md` has the size of each search.
 //!
 //! The liar has two branches, and sends any of their batches to any node, in any order. A *proof*
 //! is one batch's certificate, or all its acks, sent to one node. One honest node crashes once, and

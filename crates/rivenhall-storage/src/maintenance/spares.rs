@@ -23,7 +23,7 @@ const MAX_SPARE_COUNT: usize = 6;
 /// the disk with it waits for a few milliseconds at most.
 const FILL_STEP_BYTES: u64 = 2 << 20;
 /// From this mean size on, filling a spare costs the disk more than the commits' journal writes. A
-/// backlog makes commits larger, so it ends the filling (`journal/log-writes.md`).
+/// backlog makes commits larger, so it ends the filling (`journal/decisions/log-writes.md`).
 const LARGE_COMMIT_BYTES: u64 = 256 << 10;
 /// The log is busy if it grows by this much, or an eighth of a segment, per [`BUSY_INTERVAL`].
 const BUSY_BYTES: u64 = 8 << 20;

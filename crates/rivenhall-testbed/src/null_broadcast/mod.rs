@@ -3,7 +3,7 @@
 //! so its lag is what the machines add to any program.
 //!
 //! Limits from different dates are comparable only while its algorithm and constants stay the same
-//! (journal/where-the-time-goes.md).
+//! (journal/measurements/where-the-time-goes.md).
 
 mod link;
 mod log;

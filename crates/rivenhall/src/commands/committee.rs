@@ -13,7 +13,8 @@ use rivenhall_protocol::{Committee, Limits};
 use super::{encryption_keys, governance};
 use crate::output::{format_table, print_line};
 
-/// Of a new committee. At 64 nodes, it gives a window of 91 MiB (`journal/sender-window.md`).
+/// Of a new committee. At 64 nodes, it gives a window of 91 MiB
+/// (`journal/decisions/sender-window.md`).
 const DEFAULT_MIN_DISK_BUDGET_BYTES: u64 = 4 << 30;
 
 /// Assemble or inspect a committee file, or change a running committee

@@ -41,7 +41,8 @@ async fn every_node_has_the_same_digest_and_messages_at_a_cursor() {
     for flags in [format!("--at {start} --since {end}"), format!("--at {end} --subject other")] {
         assert_eq!(compute_digest(&cluster, 1, &flags).await["message_count"], 0);
     }
-    let script = String::from_iter(list_shell_blocks(include_str!("../../../../docs/audit.md")));
+    let script =
+        String::from_iter(list_shell_blocks(include_str!("../../../../docs/usage/audit.md")));
     run_script(&cluster, &script).await;
     assert!(cluster.read_file("firm-1.fingerprints").lines().count() >= 4);
 }

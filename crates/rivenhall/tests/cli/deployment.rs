@@ -36,9 +36,9 @@ fn format_keygen_command(id: usize) -> String {
 async fn commands_of_the_deployment_guides_work() {
     let workspace = Workspace::new();
     let guides = [
-        include_str!("../../../../docs/deployment.md"),
-        include_str!("../../../../docs/permissions.md"),
-        include_str!("../../../../docs/tls.md"),
+        include_str!("../../../../docs/operations/deployment.md"),
+        include_str!("../../../../docs/operations/permissions.md"),
+        include_str!("../../../../docs/operations/tls.md"),
     ];
     let script = String::from_iter(guides.into_iter().flat_map(list_shell_blocks));
     assert!(script.contains("port=7000"));
@@ -56,8 +56,9 @@ async fn committee_of_the_deployment_page_keeps_publishing_beyond_its_disk_budge
     let workspace = Workspace::new();
     workspace.write_file("limits.toml", "range_bytes = 262144\nmin_disk_budget_bytes = 16777216");
     workspace.write_file("input", ("x".repeat(200_000) + "\n").repeat(MESSAGE_COUNT));
-    let mut script =
-        String::from_iter(list_shell_blocks(include_str!("../../../../docs/deployment.md")));
+    let mut script = String::from_iter(list_shell_blocks(include_str!(
+        "../../../../docs/operations/deployment.md"
+    )));
     for (old, new) in [
         ("port=7000", format!("port={}", workspace.base_port())),
         ("committee assemble", "committee assemble --limits limits.toml".to_owned()),

@@ -20,7 +20,7 @@ const TOKEN_SETUP: &str = r#"
 async fn firm_with_its_keys_in_a_token_joins_and_approves() {
     let workspace = Workspace::generate_small_cluster(4);
     let port = workspace.base_port() + 12;
-    let page = include_str!("../../../../docs/membership.md");
+    let page = include_str!("../../../../docs/operations/membership.md");
     let block = list_shell_blocks(page).find(|block| block.contains("--pkcs11")).unwrap();
     let script = format!(
         r#"{}{}{TOKEN_SETUP}

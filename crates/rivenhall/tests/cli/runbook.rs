@@ -1,10 +1,11 @@
-//! Runs each section of `docs/runbook.md` against a cluster that has the section's fault.
+//! Runs each section of `docs/operations/runbook.md` against a cluster that has the section's
+//! fault.
 
 use crate::cluster::Workspace;
 use crate::process::assert_contains;
 use crate::script::{list_shell_blocks, run_script};
 
-const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
+const RUNBOOK: &str = include_str!("../../../../docs/operations/runbook.md");
 
 /// `scenario` must call each shell block of the section, as `run_block_1` and so on. Column
 /// alignment is ignored in `expected_texts`.

@@ -1,4 +1,4 @@
-# The environment of docs/runbook.md for node 0 of a generated cluster, with a mock of systemd.
+# The environment of docs/operations/runbook.md for node 0 of a generated cluster, with a mock of systemd.
 
 UNIT=rivenhall@0
 CONFIG_DIRECTORY=node-0

@@ -3,7 +3,7 @@
 //! A lost TCP packet stalls its connection for a round trip, whereas parity replaces a lost
 //! datagram at once. Nothing is retransmitted: the protocol fetches what parity cannot restore
 //! (R4). All other messages stay on the TCP connection, which also supplies the keys and the packet
-//! size. `journal/packet-loss.md` has the measurements.
+//! size. `journal/decisions/packet-loss.md` has the measurements.
 //!
 //! This file owns the node's socket, and passes each datagram to its peer's [`Path`].
 

@@ -2,7 +2,7 @@
 //!
 //! Every batch and ack costs each peer a frame, a signature verification and a share of a sync. So
 //! the intervals are short only for a burst, and stretch while most nodes are short of CPU. The
-//! sign of that is how late timeouts fire (see `journal/pacing.md`).
+//! sign of that is how late timeouts fire (see `journal/decisions/pacing.md`).
 //!
 //! Under sustained load, remote nodes send their batches more often.
 
@@ -24,7 +24,7 @@ const SUSTAINED_INTERVAL_PER_NODE: Duration = Duration::from_millis(1);
 /// slowest machines lack, and gain no measurable latency.
 const MAX_SUSTAINED_INTERVAL: Duration = Duration::from_millis(30);
 /// In a large committee, the sustained interval is this many of the shortest: 58 ms at 256 nodes and
-/// 600 ms at 1,000 (see `journal/scale.md`).
+/// 600 ms at 1,000 (see `journal/measurements/scale.md`).
 const MIN_SUSTAINED_RATIO: f64 = 1.5;
 /// The size of the token bucket. An ack takes a token, and two sustained intervals return it.
 const BURST_ACK_COUNT: f64 = 4.0;

@@ -2,7 +2,7 @@
 //!
 //! Such liars can certify their own batches before the other honest nodes have them. Every honest
 //! batch needs those nodes' acks, and would wait for their fetches if it depended on such a batch.
-//! `journal/late-chains.md` has the measurements.
+//! `journal/decisions/late-chains.md` has the measurements.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -2,7 +2,7 @@
 //!
 //! An ack is in the CPU's cache when it arrives, and no longer when a quorum needs it. So its votes are
 //! indexed in that step, whether or not their batches are stored, and a quorum search reads no ack,
-//! however far the acks are ahead of the batches (`journal/ack-cost.md`).
+//! however far the acks are ahead of the batches (`journal/decisions/ack-cost.md`).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;

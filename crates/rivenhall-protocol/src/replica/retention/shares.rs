@@ -1,7 +1,8 @@
 //! G6: each firm's share of the held space, so that one firm cannot fill the disks for all.
 //!
 //! A firm may hold its part of a reserve, and a multiple of what is free outside it. The
-//! shares therefore follow skewed traffic without any setting (`journal/held-space-shares.md`).
+//! shares therefore follow skewed traffic without any setting
+//! (`journal/decisions/held-space-shares.md`).
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -287,7 +287,7 @@ impl Snapshots {
     }
 
     /// An offer and its ack have several entries per chain. If every lagging node polled all peers, the
-    /// answers would keep a large committee lagging (see `journal/scale-collapse.md`).
+    /// answers would keep a large committee lagging (see `journal/decisions/scale-collapse.md`).
     fn poll_peers(&mut self, View { peers, state, .. }: View, outbox: &mut Outbox) {
         let factor = 2_usize.saturating_pow(self.selection.get_stalled_tick_count());
         // G1: a recovering node needs the offers of `2f + 1` peers.

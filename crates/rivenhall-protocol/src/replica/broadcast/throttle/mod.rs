@@ -1,5 +1,5 @@
 //! C2: slows a flooding firm while any node lags, and the heaviest firms while many do (see
-//! `journal/overload.md`).
+//! `journal/decisions/overload.md`).
 //!
 //! The window (B2) opens at the pace of the fastest quorum, so it protects neither the other nodes
 //! nor any subscriber. Those report their lag instead. Every node derives the limits from the
@@ -131,7 +131,8 @@ impl Throttle {
     }
 
     /// B2: how much of its window this node uses. While more than `f` nodes lag, deliveries are slow
-    /// because of queues, which a larger window would only extend (`journal/sender-window.md`).
+    /// because of queues, which a larger window would only extend
+    /// (`journal/decisions/sender-window.md`).
     pub(crate) fn get_usable_window_bytes(&self, committee: &Committee) -> usize {
         if self.reports.count_lagging_nodes() > committee.max_faulty() {
             return committee.get_base_window_bytes();
