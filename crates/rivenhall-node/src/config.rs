@@ -131,6 +131,9 @@ pub struct StorageConfig {
     /// S2: `--restored`. It applies to one start, so the file cannot set it.
     #[serde(skip)]
     pub is_restored: bool,
+    /// `--bootstrap`, which the file cannot set either.
+    #[serde(skip)]
+    pub allows_bootstrap: bool,
     /// G3: `--adopt-archive`, which applies to one start too.
     #[serde(skip)]
     pub is_adopting_archive: bool,
@@ -154,6 +157,7 @@ impl Default for StorageConfig {
             direct_io: options.direct_io,
             batch_cache: ByteSize(options.batch_cache_bytes as u64),
             is_restored: false,
+            allows_bootstrap: false,
             is_adopting_archive: false,
         }
     }

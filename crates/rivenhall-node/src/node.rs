@@ -18,6 +18,7 @@ use crate::connection_limits::ConnectionLimits;
 use crate::encryption_key::follow_key_file;
 use crate::engine::{Engine, EngineHandle, Maintenance, Readiness};
 use crate::error::{NodeError, Result};
+use crate::first_start::initialize_if_new;
 use crate::grpc;
 use crate::http::serve_http;
 use crate::identity::Identity;
@@ -80,6 +81,7 @@ impl Node {
         config: NodeConfig,
         interceptor: Option<Arc<dyn PeerInterceptor>>,
     ) -> Result<Self> {
+        initialize_if_new(&config).await?;
         let start_config = config.clone();
         let NodeConfig { node_id: node, listen, protocol, .. } = config;
         // The store is opened before the ports, so that a second process with the same

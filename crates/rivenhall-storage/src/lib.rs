@@ -57,5 +57,5 @@ pub use pending_sync::{FinishedSync, PendingSync};
 pub use reader::{
     BatchVisitor, DeliveredBatch, FoundMessage, StoreReader, StoredBatch, Subscription,
 };
-pub use store::{StoreOptions, format_store, open_store};
+pub use store::{StoreOptions, format_store, is_unformatted, open_store};
 pub use writer::StoreWriter;

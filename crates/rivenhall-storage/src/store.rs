@@ -92,6 +92,11 @@ impl Default for StoreOptions {
     }
 }
 
+/// Whether the directory has no file of a store, so that [`format_store`] accepts it.
+pub fn is_unformatted(file_system: Arc<dyn FileSystem>) -> Result<bool> {
+    Ok(Directory::new(file_system).list_files()?.is_empty())
+}
+
 /// Creates an empty store for `node`. `salt` must be random, and is never sent anywhere.
 pub fn format_store(
     file_system: Arc<dyn FileSystem>,

@@ -18,6 +18,7 @@ use serde::Serialize;
 
 use crate::listener::{Listener, accept_connections};
 use crate::monitor::{Monitor, Point, Sample};
+use crate::peer::Bootstrap;
 use crate::supervisor::Supervisor;
 
 /// The dashboard loads nothing from elsewhere, and no name in it can run as a script.
@@ -44,7 +45,6 @@ struct DashboardData<'a> {
 
 pub(crate) async fn serve_http(listener: Listener, monitor: Arc<Monitor>, supervisor: Supervisor) {
     let mut router = Router::new()
-        .route("/livez", get("live\n"))
         .route("/readyz", get(get_readiness))
         .route("/metrics", get(get_metrics))
         .route("/dashboard.json", get(get_dashboard_data));
@@ -52,7 +52,23 @@ pub(crate) async fn serve_http(listener: Listener, monitor: Arc<Monitor>, superv
         router =
             router.route(path, get(move || async move { create_response(content_type, content) }));
     }
-    let router = router.with_state(monitor);
+    serve_router(listener, router.with_state(monitor), supervisor).await;
+}
+
+/// Answers the probes of a node that has no store yet.
+pub(crate) async fn serve_bootstrap_probes(
+    listener: Listener,
+    bootstrap: Arc<Bootstrap>,
+    supervisor: Supervisor,
+) {
+    let get_reason = move || async move {
+        (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {bootstrap}\n"))
+    };
+    serve_router(listener, Router::new().fallback(get_reason), supervisor).await;
+}
+
+async fn serve_router(listener: Listener, router: Router, supervisor: Supervisor) {
+    let router = router.route("/livez", get("live\n"));
     let max_connection_count = listener.limits.http_count;
     // `axum::serve` has no connection limit, and its connections outlive a stopped node.
     accept_connections(listener, max_connection_count, supervisor, Vec::new, |socket, _| {

@@ -98,7 +98,7 @@ fn compute_timeout(config: &TransportConfig) -> Duration {
     HANDSHAKE_TIMEOUT * config.committee.period_factor()
 }
 
-async fn run_with_timeout<T>(
+pub(super) async fn run_with_timeout<T>(
     timeout: Duration,
     handshake: impl Future<Output = Result<T, ConnectionError>>,
 ) -> Result<T, ConnectionError> {

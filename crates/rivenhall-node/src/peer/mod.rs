@@ -5,6 +5,7 @@
 //! module. The transport may drop any message; the protocol's repair fetches it again (R4).
 
 mod arrival;
+mod bootstrap;
 mod connection;
 mod datagram;
 mod error;
@@ -31,6 +32,7 @@ use rivenhall_storage::StoreReader;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Duration, Instant};
 
+pub(crate) use self::bootstrap::Bootstrap;
 pub(crate) use self::datagram::Endpoint;
 pub use self::interceptor::PeerInterceptor;
 pub(crate) use self::send_queue::PeerSender;

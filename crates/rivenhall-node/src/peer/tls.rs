@@ -20,6 +20,9 @@ use super::verifier::NodeVerifier;
 /// Makes a `peer_address` that names a gRPC port fail in the TLS handshake.
 const ALPN_PROTOCOL: &[u8] = b"rivenhall-peer";
 
+/// Negotiated only if both ends wait in [`super::Bootstrap`].
+pub(super) const BOOTSTRAP_ALPN_PROTOCOL: &[u8] = b"rivenhall-bootstrap";
+
 const READ_BUFFER_BYTES: usize = 128 << 10;
 
 pub(super) type PeerStream = TlsStream<ReadAheadSocket>;
@@ -94,6 +97,17 @@ impl PeerTls {
         server.send_tls13_tickets = 0;
         let (file, committee, acceptor) = (file.into(), committee.clone(), Arc::new(server).into());
         Self { file, committee, entered_epoch, credentials, acceptor, connectors, verifier }
+    }
+
+    pub(super) fn prefer_bootstrap_protocol(&mut self) {
+        let mut server = ServerConfig::clone(self.acceptor.config());
+        server.alpn_protocols.insert(0, BOOTSTRAP_ALPN_PROTOCOL.to_vec());
+        self.acceptor = Arc::new(server).into();
+        for connector in self.connectors.values_mut() {
+            let mut client = ClientConfig::clone(connector.config());
+            client.alpn_protocols.insert(0, BOOTSTRAP_ALPN_PROTOCOL.to_vec());
+            *connector = Arc::new(client).into();
+        }
     }
 
     /// `node` must be in the committee.

@@ -1,5 +1,6 @@
 //! Tests of the runtime with in-process nodes on loopback ports.
 
+mod bootstrap;
 mod cluster;
 mod configuration;
 mod connection;

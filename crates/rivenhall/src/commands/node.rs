@@ -33,6 +33,10 @@ pub(crate) enum Command {
         /// The node's private settings, such as DIR/node-0/node.toml
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
+        /// Initialize an empty data directory if those of all other nodes are empty too, as in a new
+        /// committee; otherwise recover it. Replaces `node init`, and is meant for every start
+        #[arg(long)]
+        bootstrap: bool,
         /// The data directory is a backup or snapshot: recover from peers before signing anything
         #[arg(long)]
         restored: bool,
@@ -54,6 +58,7 @@ pub(super) async fn run(command: Command) -> Result<()> {
         Command::Check { config } => check_files(&config),
         Command::Run {
             config: config_path,
+            bootstrap,
             restored,
             rejoin,
             adopt_archive,
@@ -61,6 +66,7 @@ pub(super) async fn run(command: Command) -> Result<()> {
         } => {
             start_queue().context("cannot start the thread that writes to standard error")?;
             let mut config = NodeConfig::load(&config_path)?;
+            config.storage.allows_bootstrap = bootstrap;
             config.storage.is_restored = restored;
             config.storage.is_adopting_archive = adopt_archive;
             config.protocol.is_rejoining = rejoin;
