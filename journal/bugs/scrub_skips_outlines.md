@@ -18,3 +18,21 @@ reads only the first of a file's two. Fetching needs a new peer message for head
 so their budgets grew by 200 KiB for 177 KiB of copies. Not tried: deleting the copies when the disk is nearly full, which would remove that cost, or parity instead of a copy.
 
 **Test.** `s1_scrub_restores_either_copy_of_each_outline_file`, which failed before the fix. The tester's script was deleted: since tokens, an abandoned sibling keeps no outlines, so it ended in its set-up.
+
+## Second fix: no copies
+
+The copies were deleted before their format was released, which gives back the absence above. By then a node derived missing outlines from downloaded
+batches ([removed_archive_blocks_recovery](removed_archive_blocks_recovery.md)), so the objection to fetching, a new peer message, no longer held.
+
+The scrub reads the files at up to 4 MiB/s and marks a damaged one. The restorer lists the heights that no intact file covers, and downloads the ranges that
+its shard table names for them. The damaged file stays until it is replaced, because a read error may be temporary. The same search runs at each start, and
+after a reader has deleted a file. A range that already has a shard gets no second one.
+
+**What the copies covered and this does not** (read). Peers hold a batch only until it is stable, but a snapshot is attested at stable heights. So damage that the scrub has not found
+by then moves the base to the checkpoint, with a warning. Legacy runs cannot be derived either, so a firm with siblings has no repair until its cuts are below the base.
+Both cost one attesting peer and no data. A recovery needs `f+1` of them.
+
+**Rejected** (reasoned). Letting the base wait for the restoration of stable heights: the peers are deleting those shards at that moment.
+
+**Tests.** `s1_scrub_restores_damaged_outline_files` and four more in `shards.rs`. The limits of `d3_outline_files_are_deleted_after_the_cut` and the budgets of `compaction_work.rs` are the original ones again.
+The first fix's test removed files without syncing the directory, so its power loss brought them back, and that fault was never tested.

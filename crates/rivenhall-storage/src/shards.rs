@@ -9,7 +9,7 @@ use bytes::{Buf, Bytes};
 use crc_fast::crc32_iscsi;
 use parking_lot::RwLock;
 use rivenhall_protocol::{
-    Batch, Committee, Height, Position, Protection, RangeId, RangeProof, Shard,
+    Batch, Committee, Height, NodeId, Position, Protection, RangeId, RangeProof, Shard,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,7 +26,7 @@ const TRAILER_BYTES: u64 = size_of::<u64>() as u64;
 pub(crate) struct ShardEntry {
     pub(crate) id: RangeId,
     pub(crate) first_height: Height,
-    last_height: Height,
+    pub(crate) last_height: Height,
     size_bytes: u32,
     checksum: u32,
 }
@@ -108,6 +108,11 @@ impl Table {
             self.chain_bytes[id.chain.index()] -= u64::from(location.entry.size_bytes);
             self.searched_heights = None;
         }
+    }
+
+    fn list_chain_entries(&self, chain: NodeId) -> impl DoubleEndedIterator<Item = ShardEntry> {
+        let ids = RangeId { chain, number: 0 }..=RangeId { chain, number: u64::MAX };
+        self.locations.range(ids).map(|(_, location)| location.entry)
     }
 
     fn list_entries(&self, file_number: u64) -> impl Iterator<Item = ShardEntry> {
@@ -192,6 +197,17 @@ impl ShardFiles {
         self.table.read().locations.get(&id).map(|location| location.entry)
     }
 
+    /// The first `max_count` ranges of `chain` that have a shard and satisfy `predicate`.
+    pub(crate) fn filter_ranges(
+        &self,
+        chain: NodeId,
+        max_count: usize,
+        predicate: impl FnMut(&ShardEntry) -> bool,
+    ) -> Vec<RangeId> {
+        let table = self.table.read();
+        table.list_chain_entries(chain).filter(predicate).take(max_count).map(|it| it.id).collect()
+    }
+
     /// A damaged shard is dropped from the table, so that maintenance finds it missing.
     pub(crate) fn read_shard(
         &self,
@@ -224,10 +240,7 @@ impl ShardFiles {
     pub(crate) fn list_last_heights(&self, committee: &Committee) -> Position {
         let table = self.table.read();
         let find_height = |chain| {
-            let mut locations = table
-                .locations
-                .range(RangeId { chain, number: 0 }..=RangeId { chain, number: u64::MAX });
-            locations.next_back().map_or(Height(0), |(_, location)| location.entry.last_height)
+            table.list_chain_entries(chain).next_back().map_or(Height(0), |it| it.last_height)
         };
         committee.node_ids().map(find_height).collect()
     }

@@ -1,6 +1,6 @@
 //! Outline files. Each has two envelopes, so that start-up can read its summary alone.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,7 +8,6 @@ use rivenhall_protocol::{
     Committee, DurableState, Height, HeightRanges, LogIndex, NodeId, Outline, OutlineSet, Position,
     SignedHeader, SnapshotHeaders, TokenTransfers, deserialize_trailer,
 };
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::directory::FileName;
@@ -18,10 +17,6 @@ use crate::store::Store;
 
 const RANGES_MAGIC: &[u8; 8] = b"RVNHRNGS";
 const OUTLINES_MAGIC: &[u8; 8] = b"RVNHOUTL";
-pub(super) const MAGICS: [&[u8; 8]; 2] = [RANGES_MAGIC, OUTLINES_MAGIC];
-
-/// S1: how often each outline file is stored. The [scrub](super::scrub) writes the second copy.
-pub(crate) const OUTLINE_COPY_COUNT: u64 = 2;
 
 /// The newest file is merged into the next while it is below this fraction of a segment. A chain of
 /// empty batches could otherwise add a file per segment forever.
@@ -144,15 +139,12 @@ impl Store {
     /// Returns the numbers of the files that have had a read error.
     pub(super) fn recover_outline_files(&self) -> Result<Vec<u64>> {
         let mut unread_numbers = Vec::new();
-        let numbers = self.directory.list_files()?.into_iter().filter_map(|name| match name {
-            FileName::Outlines(number) | FileName::OutlinesCopy(number) => Some(number),
-            _ => None,
-        });
-        let is_well_formed = |summary: &FileSummary| summary.is_well_formed(&self.committee);
-        for number in BTreeSet::from_iter(numbers) {
-            let (summary, has_failed) = (self.directory)
-                .detect_read_failure(|| self.read_value(number, &[RANGES_MAGIC], is_well_formed))?;
-            match summary {
+        for name in self.directory.list_files()? {
+            let FileName::Outlines(number) = name else { continue };
+            let (body, has_failed) = (self.directory)
+                .detect_read_failure(|| self.read_last_body(name, &[RANGES_MAGIC]))?;
+            let summary = body.and_then(|it| postcard::from_bytes::<FileSummary>(&it).ok());
+            match summary.filter(|it| it.is_well_formed(&self.committee)) {
                 Some(summary) => self.publish_outline_file(number, summary),
                 // The next start may be able to read it.
                 None if has_failed => {
@@ -200,8 +192,7 @@ impl Store {
     pub(crate) fn measure_outline_bytes(&self, horizon: &Position) -> Vec<u64> {
         let mut outline_bytes = vec![0; self.committee.size()];
         for (chain, space) in &self.history.catalog.read().chain_spaces {
-            outline_bytes[chain.index()] =
-                OUTLINE_COPY_COUNT * space.sum_bytes_above(horizon[*chain]);
+            outline_bytes[chain.index()] = space.sum_bytes_above(horizon[*chain]);
         }
         outline_bytes
     }
@@ -239,21 +230,25 @@ impl Store {
         self.write_outline_file(OutlineFile { set, ..OutlineFile::default() }, Some(number))
     }
 
-    /// Deletes a file without an intact copy, and returns `None`. A search that needs it fetches it from peers.
+    /// Deletes a damaged file and returns `None`. The restorer, or a search that needs it, replaces it.
     pub(super) fn load_outline_file(&self, number: u64) -> Result<Option<Arc<OutlineFile>>> {
         let key = LogIndex(number);
         if let Some(file) = self.history.cache.get(key) {
             return Ok(Some(file));
         }
+        let file = self.read_outline_body(number)?.and_then(|it| postcard::from_bytes(&it).ok());
         let is_well_formed = |file: &OutlineFile| {
             let summaries = &self.history.catalog.read().files;
             summaries.get(&number).is_some_and(|summary| summary.ranges == file.set.ranges)
                 && file.is_well_formed(&self.committee)
         };
-        let file = self.read_value(number, &MAGICS, is_well_formed)?.map(Arc::new);
+        let file = file.filter(is_well_formed).map(Arc::new);
         match &file {
             Some(file) => self.history.cache.insert(key, Arc::clone(file)),
-            None => self.remove_outline_file(number)?,
+            None => {
+                self.remove_outline_file(number)?;
+                self.history.catalog.write().has_new_damage = true;
+            }
         }
         Ok(file)
     }
@@ -290,46 +285,29 @@ impl Store {
 
     pub(super) fn remove_outline_file(&self, number: u64) -> Result<()> {
         let mut catalog = self.history.catalog.write();
+        catalog.damaged_files.remove(&number);
         if let Some(summary) = catalog.files.remove(&number) {
             for (&chain, space) in &mut catalog.chain_spaces {
                 space.remove_file(summary.get_first_height(chain), number);
             }
         }
         drop(catalog);
-        list_copy_names(number).into_iter().try_for_each(|name| self.directory.remove_file(name))
+        self.directory.remove_file(FileName::Outlines(number))
     }
 
     pub(super) fn encode_value(&self, magic: &'static [u8; 8], value: &impl Serialize) -> Vec<u8> {
         Envelope { magic, salt: &self.identity.salt }.encode_value(value)
     }
 
-    /// Decodes the last of the envelopes `magics` from the first copy in which they are intact and
-    /// that satisfies `is_valid`.
-    fn read_value<T: DeserializeOwned>(
-        &self,
-        number: u64,
-        magics: &[&'static [u8; 8]],
-        is_valid: impl Fn(&T) -> bool,
-    ) -> Result<Option<T>> {
-        for name in list_copy_names(number) {
-            let body = self.read_bodies(name, magics)?.and_then(|mut bodies| bodies.pop());
-            if let Some(value) =
-                body.and_then(|it| postcard::from_bytes(&it).ok()).filter(&is_valid)
-            {
-                return Ok(Some(value));
-            }
-        }
-        Ok(None)
+    /// The encoded [`OutlineFile`], if both envelopes are intact.
+    pub(super) fn read_outline_body(&self, number: u64) -> Result<Option<Bytes>> {
+        self.read_last_body(FileName::Outlines(number), &[RANGES_MAGIC, OUTLINES_MAGIC])
     }
 
     /// Reads consecutive envelopes. Returns `None` if the file is missing or damaged.
-    pub(super) fn read_bodies(
-        &self,
-        name: FileName,
-        magics: &[&'static [u8; 8]],
-    ) -> Result<Option<Vec<Bytes>>> {
+    fn read_last_body(&self, name: FileName, magics: &[&'static [u8; 8]]) -> Result<Option<Bytes>> {
         let Some(file) = self.directory.open_file(name)? else { return Ok(None) };
-        let (mut offset, mut bodies) = (0, Vec::new());
+        let (mut offset, mut last_body) = (0, None);
         for &magic in magics {
             let Some(body) =
                 (Envelope { magic, salt: &self.identity.salt }).read_body(&file, offset)?
@@ -338,9 +316,9 @@ impl Store {
                 return Ok(None);
             };
             offset += PREFIX_BYTES + body.len() as u64;
-            bodies.push(body);
+            last_body = Some(body);
         }
-        Ok(Some(bodies))
+        Ok(last_body)
     }
 
     fn publish_outline_file(&self, number: u64, summary: FileSummary) {
@@ -352,8 +330,4 @@ impl Store {
         catalog.files.insert(number, summary);
         catalog.last_file_number = number;
     }
-}
-
-pub(super) fn list_copy_names(number: u64) -> [FileName; OUTLINE_COPY_COUNT as usize] {
-    [FileName::Outlines(number), FileName::OutlinesCopy(number)]
 }

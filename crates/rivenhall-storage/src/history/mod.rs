@@ -12,7 +12,7 @@ mod restoration;
 mod scrub;
 mod space;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use parking_lot::{Mutex, RwLock};
@@ -23,7 +23,6 @@ use rivenhall_protocol::{
 use serde::{Deserialize, Serialize};
 
 use self::archived::ArchiveTask;
-pub(crate) use self::files::OUTLINE_COPY_COUNT;
 use self::files::{FileSummary, OutlineFile, UnreadFiles};
 pub(crate) use self::maintenance::{
     HistoryMaintainer, advance_horizon, get_snapshot_floor, save_outlines,
@@ -66,6 +65,10 @@ struct HistoryCatalog {
     horizon: Position,
     /// By file number.
     files: BTreeMap<u64, FileSummary>,
+    /// Those of `files` that the scrub could not read.
+    damaged_files: BTreeSet<u64>,
+    /// Whether a file has been found damaged since the restorer's last step.
+    has_new_damage: bool,
     chain_spaces: BTreeMap<NodeId, ChainSpace>,
     unread_files: Option<UnreadFiles>,
     last_file_number: u64,

@@ -206,6 +206,10 @@ impl Maintainer {
     pub(super) fn restore_shards(&mut self, step: &Step) -> Result<()> {
         let now = step.request.now;
         for range in &step.request.restored_ranges {
+            // G5: it may have been downloaded only for its outlines.
+            if self.find_entry(range.id()).is_some() {
+                continue;
+            }
             let (batches, correctable) = (range.to_batches(), &step.request.correctable);
             let shard = EncodedShard::new(&batches, range.proof(), correctable, &self.store);
             self.add_shard(step, shard);

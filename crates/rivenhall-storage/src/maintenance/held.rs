@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use rivenhall_protocol::{Height, HeldSpace, LogIndex, NodeId, Position};
 
 use super::Step;
-use crate::history::OUTLINE_COPY_COUNT;
 use crate::index::SegmentIndex;
 use crate::reader::StoreReader;
 
@@ -33,13 +32,8 @@ impl ChainUsage {
         Self { batch_count, batch_bytes, ..self }
     }
 
-    fn estimate_whole_bytes(&self) -> u64 {
-        self.batch_bytes + self.batch_count * COMPACTED_BATCH_BYTES
-    }
-
-    fn estimate_compacted_bytes(&self, shard_threshold: u64) -> u64 {
-        self.batch_bytes / shard_threshold
-            + self.batch_count * OUTLINE_COPY_COUNT * COMPACTED_BATCH_BYTES
+    fn estimate_bytes(&self, shard_threshold: u64) -> u64 {
+        self.batch_bytes / shard_threshold + self.batch_count * COMPACTED_BATCH_BYTES
     }
 }
 
@@ -178,12 +172,9 @@ impl HeldSpaceMeter {
                 } else {
                     deletable[NodeId(chain as u16)]
                 };
+                let divisor = if is_compactable { shard_threshold } else { 1 };
                 let part = usage.get_part_above(floor);
-                let size_bytes = if is_compactable {
-                    part.estimate_compacted_bytes(shard_threshold)
-                } else {
-                    part.estimate_whole_bytes()
-                };
+                let size_bytes = part.estimate_bytes(divisor);
                 held.chain_bytes[chain] += size_bytes;
                 attributed_bytes += size_bytes;
             }
@@ -193,7 +184,7 @@ impl HeldSpaceMeter {
             } else if is_behind_whole_segment {
                 segment.size_bytes
             } else {
-                let total_bytes = segment.sum_chains(ChainUsage::estimate_whole_bytes);
+                let total_bytes = segment.sum_chains(|it| it.estimate_bytes(1));
                 scale_bytes(segment.size_bytes, attributed_bytes, total_bytes)
             };
             is_behind_whole_segment = !is_compactable;

@@ -200,7 +200,7 @@ impl Maintainer {
         self.log_reduced_budget(report.disk, request.now);
         self.reserve_shard_space(&mut report.disk);
         self.scrubber.report_damage(&step, &mut report);
-        self.outline_restorer.report_missing(&step, &mut report);
+        self.outline_restorer.report_missing(&step, &mut report)?;
         report.saved_cursors = self.cursors.saved.clone();
         report.archive = self.store.archive.get().map(|archive| archive.status.lock().clone());
         let catalog = self.store.catalog.read();

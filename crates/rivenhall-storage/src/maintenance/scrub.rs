@@ -83,7 +83,7 @@ impl Scrubber {
         for &id in &patch_files {
             list_record_indexes(reader, id)?.into_iter().for_each(|it| indexes.insert_damage(it));
         }
-        Ok(Self { patch_files, indexes, outlines: OutlineScrubber::new(store), ..Self::default() })
+        Ok(Self { patch_files, indexes, ..Self::default() })
     }
 
     pub(super) fn run_step(
@@ -138,7 +138,7 @@ impl Scrubber {
         }
         self.indexes.copy_indexes(step.reader)?;
         self.indexes.run_step(step.reader, step.request.now)?;
-        self.outlines.run_step(store, step.request.now, &mut free_bytes)?;
+        self.outlines.run_step(store, step.request.now)?;
         self.metadata.run_step(store, cursors, step.request.now)
     }
 

@@ -193,9 +193,6 @@ fn holder_stalls_maintenance_only_after_two_seconds_without_progress() {
     assert!(store.is_stalled_at(5800));
 }
 
-/// The budget for the second copies of the outline files. Publishes may fill 27/32 of it.
-const OUTLINE_COPY_BYTES: u64 = 200 << 10;
-
 /// Six nodes publish one message of `payload_sizes` per round while the seventh is absent. They end just
 /// after a range of each chain with 12,000 bytes, and 12 messages into one of each with 6,100.
 fn run_with_open_ranges(payload_sizes: [u64; 6], disk_budget_bytes: u64) -> Cluster {
@@ -206,7 +203,6 @@ fn run_with_open_ranges(payload_sizes: [u64; 6], disk_budget_bytes: u64) -> Clus
         range_bytes: 128 << 10,
         ..Limits::default()
     };
-    let disk_budget_bytes = disk_budget_bytes + OUTLINE_COPY_BYTES;
     let options = StoreOptions { disk_budget_bytes, segment_bytes: 48 << 10, ..OPTIONS };
     let mut cluster = Cluster::with_committee(create_committee(limits), |_| options);
     cluster.run_until_ready();
@@ -219,17 +215,12 @@ fn run_with_open_ranges(payload_sizes: [u64; 6], disk_budget_bytes: u64) -> Clus
         cluster.run_until_delivered();
     }
     cluster.run_idle_steps();
-    assert!(sum_file_bytes(&cluster, ".outlines.copy") > OUTLINE_COPY_BYTES / 32 * 27);
     cluster
 }
 
 fn sum_carry_bytes(cluster: &Cluster) -> u64 {
-    sum_file_bytes(cluster, ".carry")
-}
-
-fn sum_file_bytes(cluster: &Cluster, suffix: &str) -> u64 {
     let file_system = &cluster.nodes[0].file_system;
-    let names = file_system.list_files().unwrap().into_iter().filter(|it| it.ends_with(suffix));
+    let names = file_system.list_files().unwrap().into_iter().filter(|it| it.ends_with(".carry"));
     names.map(|name| read_file(file_system, &name).len() as u64).sum()
 }
 
@@ -253,7 +244,7 @@ fn g6_garbage_in_carry_files_counts_as_remaining_space_and_is_freed_on_a_full_di
     let reclaimable_bytes = status.remaining_bytes - publishable_bytes;
     assert!(reclaimable_bytes > initial_bytes / 5, "{reclaimable_bytes} of {initial_bytes}");
 
-    cluster.nodes[0].options.disk_budget_bytes = (4550 << 10) + OUTLINE_COPY_BYTES;
+    cluster.nodes[0].options.disk_budget_bytes = 4550 << 10;
     cluster.reopen_node(NodeId(0), None);
     cluster.run_idle_steps();
     let freed_bytes = initial_bytes.saturating_sub(sum_carry_bytes(&cluster));

@@ -265,13 +265,6 @@ pub(crate) fn list_files(file_system: &MemoryFileSystem, suffix: &str) -> Vec<St
     file_system.list_files().unwrap().into_iter().filter(|name| name.ends_with(suffix)).collect()
 }
 
-/// Both copies of each outline file, in the order of their numbers.
-pub(crate) fn list_outline_files(file_system: &MemoryFileSystem) -> Vec<String> {
-    let mut names = [".outlines", ".outlines.copy"].map(|it| list_files(file_system, it)).concat();
-    names.sort();
-    names
-}
-
 pub(crate) fn read_file(file_system: &MemoryFileSystem, name: &str) -> Vec<u8> {
     let file = file_system.open_file(name).unwrap();
     let mut content = vec![0; file.get_size_bytes().unwrap() as usize];

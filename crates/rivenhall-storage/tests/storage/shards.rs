@@ -289,8 +289,7 @@ fn store_compacts_itself_into_a_lowered_budget() {
 fn shard_and_outline_files_outlast_a_start_that_cannot_read_them() {
     let mut cluster = create_compacted_cluster(RANGE_BYTES);
     let file_system = cluster.nodes[HOLDER.index()].file_system.clone();
-    let suffixes = [".shards", ".outlines", ".outlines.copy"];
-    let names = suffixes.map(|suffix| list_files(&file_system, suffix).remove(0));
+    let names = [".shards", ".outlines"].map(|suffix| list_files(&file_system, suffix).remove(0));
     names.iter().for_each(|name| fail_all_reads(&file_system, name));
     restart_node(&mut cluster, HOLDER, file_system.clone());
     cluster.run_idle_steps();
@@ -345,40 +344,88 @@ fn attest_producers(node: &Node) -> Option<Digest> {
     }
 }
 
-/// Also covers the directory of a release, which has no copies.
+fn is_missing_outlines(cluster: &Cluster) -> bool {
+    let status = cluster.nodes[HOLDER.index()].replica.status_view().get_status();
+    status.warnings.contains(&Warning::MissingOutlines)
+}
+
+fn flip_last_bit(file_system: &MemoryFileSystem, name: &str) {
+    let mut content = read_file(file_system, name);
+    *content.last_mut().unwrap() ^= 1;
+    write_file(file_system, name, &content);
+}
+
+/// No reader needs the files, so only the scrub or a start can notice `inject_fault`.
+fn assert_outline_files_are_restored(
+    inject_fault: fn(&MemoryFileSystem, &str),
+    is_restarted: bool,
+) {
+    let mut cluster = create_compacted_cluster(RANGE_BYTES);
+    cluster.run_idle_steps();
+    let file_system = cluster.nodes[HOLDER.index()].file_system.clone();
+    let expected = attest_producers(&cluster.nodes[0]).unwrap();
+    let shard_files = list_shard_files(&cluster, HOLDER);
+    let names = list_files(&file_system, ".outlines");
+    assert!(names.len() > 1);
+    names.iter().for_each(|name| inject_fault(&file_system, name));
+    if is_restarted {
+        file_system.sync_directory().unwrap();
+        restart_node(&mut cluster, HOLDER, file_system.clone());
+    }
+    cluster.run_until(is_missing_outlines);
+    cluster.run_until(|cluster| !is_missing_outlines(cluster));
+    // A start reuses the numbers of missing files.
+    assert!(is_restarted || names.iter().all(|name| file_system.open_file(name).is_err()));
+    cluster.run_idle_steps();
+    assert_eq!(list_shard_files(&cluster, HOLDER), shard_files);
+    // The restart empties the cache of outline files.
+    restart_node(&mut cluster, HOLDER, file_system);
+    assert_eq!(attest_producers(&cluster.nodes[HOLDER.index()]), Some(expected));
+}
+
 #[test]
-fn s1_scrub_restores_either_copy_of_each_outline_file() {
+fn s1_scrub_restores_damaged_outline_files() {
+    assert_outline_files_are_restored(flip_last_bit, false);
+}
+
+#[test]
+fn s1_scrub_restores_unreadable_outline_files() {
+    assert_outline_files_are_restored(fail_all_reads, false);
+}
+
+#[test]
+fn s1_start_restores_missing_outline_files() {
+    assert_outline_files_are_restored(|it, name| it.remove_file(name).unwrap(), true);
+}
+
+#[test]
+fn s1_outline_file_that_a_reader_deletes_is_restored() {
     let mut cluster = create_compacted_cluster(RANGE_BYTES);
     let file_system = cluster.nodes[HOLDER.index()].file_system.clone();
-    let expected = attest_producers(&cluster.nodes[HOLDER.index()]).unwrap();
-    let names = list_files(&file_system, ".outlines");
-    assert!(!names.is_empty());
-    let faults: [fn(&MemoryFileSystem, &str); 3] = [
-        |file_system, name| {
-            let mut content = read_file(file_system, name);
-            *content.last_mut().unwrap() ^= 1;
-            write_file(file_system, name, &content);
-        },
-        |file_system, name| file_system.remove_file(name).unwrap(),
-        fail_all_reads,
-    ];
-    for (fault_index, inject_fault) in faults.into_iter().enumerate() {
-        for suffix in ["", ".copy"] {
-            names.iter().for_each(|name| inject_fault(&file_system, &format!("{name}{suffix}")));
-            // The restart empties the cache of outline files.
-            restart_node(&mut cluster, HOLDER, file_system.clone());
-            let actual = attest_producers(&cluster.nodes[HOLDER.index()]);
-            assert_eq!(actual, Some(expected), "fault {fault_index}, suffix {suffix:?}");
-            cluster.run_idle_steps();
-        }
-    }
-    for name in &names {
-        assert!(read_file(&file_system, name) == read_file(&file_system, &format!("{name}.copy")));
-    }
-    // A running node finds damage too.
-    let content = read_file(&file_system, &names[0]);
-    faults[0](&file_system, &names[0]);
-    cluster.run_until(|_| read_file(&file_system, &names[0]) == content);
+    restart_node(&mut cluster, HOLDER, file_system.clone());
+    cluster.run_idle_steps();
+    flip_last_bit(&file_system, &list_files(&file_system, ".outlines")[0]);
+    assert_eq!(attest_producers(&cluster.nodes[HOLDER.index()]), None);
+    cluster.run_until(is_missing_outlines);
+    cluster.run_until(|cluster| !is_missing_outlines(cluster));
+    let [expected, actual] = [0, HOLDER.index()].map(|it| attest_producers(&cluster.nodes[it]));
+    assert_eq!(actual.unwrap(), expected.unwrap());
+}
+
+#[test]
+fn s1_outline_file_stays_while_no_peer_can_replace_it() {
+    let mut cluster = create_compacted_cluster(RANGE_BYTES);
+    cluster.run_idle_steps();
+    let file_system = cluster.nodes[HOLDER.index()].file_system.clone();
+    let name = list_files(&file_system, ".outlines").remove(0);
+    cluster.isolate_node(HOLDER);
+    flip_last_bit(&file_system, &name);
+    cluster.run_until(is_missing_outlines);
+    cluster.run_idle_steps();
+    // The fault was temporary.
+    flip_last_bit(&file_system, &name);
+    cluster.run_until(|cluster| !is_missing_outlines(cluster));
+    assert!(attest_producers(&cluster.nodes[HOLDER.index()]).is_some());
 }
 
 #[test]
@@ -388,12 +435,8 @@ fn g5_node_without_its_archive_restores_outlines_with_its_shards() {
     let file_system = cluster.nodes[HOLDER.index()].file_system.clone();
     restart_node(&mut cluster, HOLDER, file_system);
     assert_eq!(attest_producers(&cluster.nodes[HOLDER.index()]), None);
-    let is_warning = |cluster: &Cluster| {
-        let status = cluster.nodes[HOLDER.index()].replica.status_view().get_status();
-        status.warnings.contains(&Warning::MissingOutlines)
-    };
-    cluster.run_until(is_warning);
+    cluster.run_until(is_missing_outlines);
     assert_restored(&mut cluster, &[]);
-    assert!(!is_warning(&cluster));
+    assert!(!is_missing_outlines(&cluster));
     assert_eq!(attest_producers(&cluster.nodes[HOLDER.index()]), Some(expected));
 }

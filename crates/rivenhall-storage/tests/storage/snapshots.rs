@@ -317,11 +317,8 @@ fn g3_concurrent_generations_serve_each_instruction_once() {
 fn d3_lost_outlines_are_fetched_from_peers() {
     let mut cluster = create_cluster_with_late_copy();
     let file_system = cluster.nodes[BROKER.index()].file_system.clone();
-    let names = list_outline_files(&file_system);
-    assert_eq!(names[1], format!("{}.copy", names[0]));
-    for name in &names[..2] {
-        write_file(&file_system, name, &read_file(&file_system, name)[..60]);
-    }
+    let names = list_files(&file_system, ".outlines");
+    write_file(&file_system, &names[0], &read_file(&file_system, &names[0])[..60]);
     cluster.restart_node(BROKER, file_system, Settings::default());
     assert_late_copy_is_linked(&mut cluster);
 }
@@ -331,7 +328,10 @@ fn d3_outline_files_are_deleted_after_the_cut() {
     let mut cluster = create_cluster_with_late_copy();
     let measure_outline_bytes = |cluster: &Cluster, index: usize| -> usize {
         let file_system = &cluster.nodes[index].file_system;
-        list_outline_files(file_system).iter().map(|name| read_file(file_system, name).len()).sum()
+        list_files(file_system, ".outlines")
+            .iter()
+            .map(|name| read_file(file_system, name).len())
+            .sum()
     };
     assert!(measure_outline_bytes(&cluster, 0) > 30 * 32);
     // A lost base must not keep them either.
@@ -347,9 +347,9 @@ fn d3_outline_files_are_deleted_after_the_cut() {
     }
     run_for(&mut cluster, 4);
     for index in [0, 1, 3] {
-        // The ranges of the siblings' last empty batches may remain, in two copies.
+        // The ranges of the siblings' last empty batches may remain.
         let size_bytes = measure_outline_bytes(&cluster, index);
-        assert!(size_bytes < 2 * 100, "node {index} has {size_bytes} bytes of outlines");
+        assert!(size_bytes < 100, "node {index} has {size_bytes} bytes of outlines");
     }
 }
 
@@ -357,7 +357,7 @@ fn d3_outline_files_are_deleted_after_the_cut() {
 fn d3_unreadable_outline_files_are_deleted_after_the_cut() {
     let mut cluster = create_cluster_with_late_copy();
     let file_system = cluster.nodes[0].file_system.clone();
-    let names = list_outline_files(&file_system);
+    let names = list_files(&file_system, ".outlines");
     assert!(!names.is_empty());
     names.iter().for_each(|name| fail_all_reads(&file_system, name));
     let count_remaining = || names.iter().filter(|it| file_system.open_file(it).is_ok()).count();
@@ -385,7 +385,7 @@ fn d3_archive_replaces_the_outline_files() {
     archives.iter().for_each(|(node, archive)| cluster.reopen_node(*node, Some(archive)));
     run_for(&mut cluster, 10);
     assert!(cluster.nodes[0].reader.get_floor_cursor().covers(create_id(0, 40)));
-    assert_eq!(list_outline_files(&cluster.nodes[0].file_system), [""; 0]);
+    assert_eq!(list_files(&cluster.nodes[0].file_system, ".outlines"), [""; 0]);
     assert_late_copy_is_linked(&mut cluster);
     publish_batches(&mut cluster, 61..=62);
     for number in 1..=20 {
