@@ -45,8 +45,9 @@ impl ClientCertificates {
         self.0.lock().retain(|client, certificates| {
             // Like an open connection, this reference keeps the certificate.
             let _newest = certificates.last().cloned();
-            let serials = listed.get(client).map_or(&[][..], |entry| &entry.serials);
-            certificates.retain(|it| Arc::strong_count(it) > 1 && serials.contains(&it.serial));
+            let is_listed =
+                |serial: &_| listed.get(client).is_some_and(|it| it.accepts_serial(serial));
+            certificates.retain(|it| Arc::strong_count(it) > 1 && is_listed(&it.serial));
             let earliest = certificates.iter().map(|it| it.expires_at).min();
             expiries.extend(earliest.map(|expires_at| (client.clone(), expires_at)));
             earliest.is_some()

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
+use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -12,8 +13,13 @@ use crate::config::NodeConfig;
 use crate::error::{NodeError, Result};
 use crate::node::Node;
 
+const FILE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Refused files are tried again after this many polls, because a certificate from an issuer whose
+/// clock is ahead becomes valid without a change.
+const RETRY_POLL_COUNT: u64 = 10;
+
 /// Runs the node that `start` yields until it fails or the process is asked to stop.
-/// SIGHUP reloads `config_path`.
+/// SIGHUP reloads `config_path`. Changed certificates and client lists need no signal.
 pub async fn run_until_stopped(
     start: impl Future<Output = Result<Node>>,
     config_path: &Path,
@@ -35,7 +41,7 @@ pub async fn run_until_stopped(
     };
     tokio::select! {
         () = node.wait() => {}
-        () = reload_at_signals(&node, config_path, hangups) => {}
+        () = reload_at_changes(&node, config_path, hangups) => {}
         reason = stop_request => {
             tracing::info!(reason, "stopping");
             node.drain().await;
@@ -56,13 +62,34 @@ pub fn register_stop_signals() -> Result<impl Future<Output = ()>> {
     })
 }
 
-async fn reload_at_signals(node: &Node, config_path: &Path, mut signals: Signal) {
-    while signals.recv().await.is_some() {
-        match reload_file(node, config_path.to_owned()).await {
-            Ok(keys) if keys.is_empty() => tracing::info!("reloaded the configuration"),
-            Ok(keys) => tracing::warn!(?keys, "reloaded the configuration; these need a restart"),
-            Err(error) => tracing::error!("keeping the previous configuration: {error}"),
+/// One loop does both kinds of reload, so that an older configuration never overtakes a newer one.
+async fn reload_at_changes(node: &Node, config_path: &Path, mut hangups: Signal) {
+    let (mut previous_versions, mut stable_poll_count) = (None, 0);
+    loop {
+        if tokio::time::timeout(FILE_POLL_INTERVAL, hangups.recv()).await.is_ok() {
+            log_reload(reload_file(node, config_path.to_owned()).await);
+            continue;
         }
+        let versions = node.reloader.find_changed_files().await;
+        stable_poll_count = if versions == previous_versions { stable_poll_count + 1 } else { 0 };
+        // Files that have changed since the last poll may still be being written.
+        if let Some(versions) =
+            versions.as_ref().filter(|_| stable_poll_count % RETRY_POLL_COUNT == 1)
+        {
+            let result = node.reloader.reload_files(versions).await;
+            if result.is_ok() || stable_poll_count == 1 {
+                log_reload(result);
+            }
+        }
+        previous_versions = versions;
+    }
+}
+
+fn log_reload(result: Result<BTreeSet<String>>) {
+    match result {
+        Ok(keys) if keys.is_empty() => tracing::info!("reloaded the configuration"),
+        Ok(keys) => tracing::warn!(?keys, "reloaded the configuration; these need a restart"),
+        Err(error) => tracing::error!("keeping the previous configuration: {error}"),
     }
 }
 

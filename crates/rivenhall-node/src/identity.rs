@@ -1,12 +1,13 @@
 //! A node's committee and keys, loaded and checked against each other before anything starts.
 
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
 use rivenhall_api::tls::{get_node_tls_name, load_certificate_chain, load_matching_key};
 use rivenhall_api::{CommitteeFile, load_toml};
 use rivenhall_protocol::{Committee, InvalidInput, Phase, SigningKey};
+use rustix::process::geteuid;
 
 use crate::certificate::{get_expiry_time, verify_server_usage};
 use crate::config::NodeConfig;
@@ -93,9 +94,10 @@ impl Identity {
     }
 }
 
-/// Not an error, since secret managers commonly mount files with group access.
+/// A process reads a key of another owner through its group, as in a Kubernetes secret.
 fn warn_if_exposed(path: &Path) {
-    if path.metadata().is_ok_and(|metadata| metadata.permissions().mode() & 0o077 != 0) {
+    let get_mask = |owner| if owner == geteuid().as_raw() { 0o077 } else { 0o007 };
+    if path.metadata().is_ok_and(|metadata| metadata.mode() & get_mask(metadata.uid()) != 0) {
         tracing::warn!(?path, "other users have access to a private key; run chmod 600 on it");
     }
 }

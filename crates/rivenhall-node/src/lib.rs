@@ -17,6 +17,7 @@ mod connection_limits;
 mod encryption_key;
 mod engine;
 mod error;
+mod file_versions;
 mod first_start;
 mod foreground;
 mod grpc;

@@ -18,6 +18,7 @@ use crate::connection_limits::ConnectionLimits;
 use crate::encryption_key::follow_key_file;
 use crate::engine::{Engine, EngineHandle, Maintenance, Readiness};
 use crate::error::{NodeError, Result};
+use crate::file_versions::FileVersions;
 use crate::first_start::initialize_if_new;
 use crate::grpc;
 use crate::http::serve_http;
@@ -65,7 +66,7 @@ async fn follow_membership(engine: EngineHandle, committee: SharedCommittee, tru
 pub struct Node {
     supervisor: Supervisor,
     engine: EngineHandle,
-    reloader: Reloader,
+    pub(crate) reloader: Reloader,
     store: StoreReader,
     _stop_guard: DropGuard,
 }
@@ -83,6 +84,7 @@ impl Node {
     ) -> Result<Self> {
         initialize_if_new(&config).await?;
         let start_config = config.clone();
+        let loaded = (config.clone(), FileVersions::read(&config).await).into();
         let NodeConfig { node_id: node, listen, protocol, .. } = config;
         // The store is opened before the ports, so that a second process with the same
         // configuration reports the directory lock.
@@ -184,6 +186,7 @@ impl Node {
         tracing::info!(%node, %peer, %grpc, %http, %tls_expiry, "started");
         let reloader = Reloader {
             start_config,
+            loaded,
             committee_digest,
             regions,
             engine: engine.clone(),

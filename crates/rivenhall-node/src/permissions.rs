@@ -12,7 +12,7 @@ use crate::certificate::SerialNumber;
 /// The limit of a DNS label.
 const MAX_CLIENT_NAME_BYTES: usize = 63;
 
-/// The contents of `clients.toml`. A node refuses every certificate that it does not list.
+/// The contents of `clients.toml`. A node refuses every client that it does not list.
 pub type ClientsFile = BTreeMap<ClientName, ClientEntry>;
 
 /// Each permission is denied unless it is listed.
@@ -21,6 +21,11 @@ pub type ClientsFile = BTreeMap<ClientName, ClientEntry>;
 pub struct ClientEntry {
     /// The client's certificates. There are several during a renewal.
     pub serials: Vec<SerialNumber>,
+    /// Accepts every certificate from the firm's CA with the client's name, so that a renewal needs
+    /// no change here. It is off because one leaked certificate then cannot be revoked alone; turn it
+    /// on for short-lived certificates that are renewed automatically (`journal/decisions/orchestrator.md`).
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub any_serial: bool,
     pub publish: Vec<SubjectPattern>,
     pub subscribe: Vec<SubjectPattern>,
     pub producers: Vec<NamePattern>,
@@ -34,12 +39,17 @@ impl ClientEntry {
         let (subjects, names) = (vec![SubjectPattern::new_any()], vec![NamePattern("*".into())]);
         Self {
             serials: Vec::new(),
+            any_serial: false,
             publish: subjects.clone(),
             subscribe: subjects,
             producers: names.clone(),
             consumers: names,
             admin: true,
         }
+    }
+
+    pub(crate) fn accepts_serial(&self, serial: &SerialNumber) -> bool {
+        self.any_serial || self.serials.contains(serial)
     }
 }
 

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rivenhall_protocol::{Digest, InvalidInput};
 use serde_json::Value;
 
@@ -14,6 +15,7 @@ use crate::check::check_config;
 use crate::config::NodeConfig;
 use crate::engine::EngineHandle;
 use crate::error::{NodeError, Result};
+use crate::file_versions::FileVersions;
 use crate::identity::Identity;
 use crate::listener::Ports;
 use crate::monitor::Monitor;
@@ -33,6 +35,8 @@ const RELOADABLE_KEYS: &[&str] = &[
 
 pub(crate) struct Reloader {
     pub(crate) start_config: NodeConfig,
+    /// The last configuration that was applied, and its files from just before they were read.
+    pub(crate) loaded: Mutex<(NodeConfig, FileVersions)>,
     pub(crate) committee_digest: Digest,
     pub(crate) regions: Vec<String>,
     pub(crate) engine: EngineHandle,
@@ -44,6 +48,7 @@ pub(crate) struct Reloader {
 impl Reloader {
     /// Returns the keys of the changed settings that need a restart.
     pub(crate) async fn reload_config(&self, config: NodeConfig) -> Result<BTreeSet<String>> {
+        let versions = FileVersions::read(&config).await;
         let Identity { trust, regions, .. } = self.load_identity(config.clone()).await?;
         let Ports { peer, grpc, http } = &self.ports;
         let peer_socket = self.ports.bind_if_moved(peer, config.listen.peer)?;
@@ -64,6 +69,8 @@ impl Reloader {
         }
 
         self.monitor.keys_awaiting_restart.lock().clone_from(&ignored_keys);
+        *self.monitor.reload_error.lock() = None;
+        *self.loaded.lock() = (config.clone(), versions);
         self.trust.replace(trust);
         for (port, socket) in [(peer, peer_socket), (grpc, grpc_socket), (http, http_socket)] {
             if socket.is_some() {
@@ -75,6 +82,25 @@ impl Reloader {
         // A node that is stopping reads the configuration at its next start.
         let _ = self.engine.declare_consumers(config.list_consumers()).await;
         Ok(ignored_keys)
+    }
+
+    /// `None` unless a certificate, the client list or the committee file differs from the loaded one.
+    pub(crate) async fn find_changed_files(&self) -> Option<FileVersions> {
+        let (config, loaded_versions) = self.loaded.lock().clone();
+        Some(FileVersions::read(&config).await).filter(|versions| *versions != loaded_versions)
+    }
+
+    /// Reloads those files, but not `node.toml`. The status shows a failure until the next success.
+    pub(crate) async fn reload_files(&self, versions: &FileVersions) -> Result<BTreeSet<String>> {
+        let (config, loaded_versions) = self.loaded.lock().clone();
+        let result = match versions.find_emptied_file(&loaded_versions) {
+            Some(path) => {
+                let reason = "it has 0 bytes, so it may be partly written";
+                Err(NodeError::from_credential("file", path, reason))
+            }
+            None => self.reload_config(config).await,
+        };
+        result.inspect_err(|error| *self.monitor.reload_error.lock() = Some(error.to_string()))
     }
 
     async fn load_identity(&self, config: NodeConfig) -> Result<Identity> {

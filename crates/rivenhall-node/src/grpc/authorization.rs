@@ -65,7 +65,11 @@ impl PartialEq for Caller {
 impl Caller {
     pub(super) fn new(name: ClientName, entry: &ClientEntry, denial_log: Arc<DenialLog>) -> Self {
         // The client's other certificates do not concern this connection.
-        Self { name, permissions: ClientEntry { serials: Vec::new(), ..entry.clone() }, denial_log }
+        Self {
+            name,
+            permissions: ClientEntry { serials: Vec::new(), any_serial: false, ..entry.clone() },
+            denial_log,
+        }
     }
 
     pub(super) fn from_extensions(extensions: &Extensions) -> Arc<Self> {

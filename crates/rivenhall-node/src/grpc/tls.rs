@@ -85,7 +85,7 @@ impl ClientTls {
         let name = name.ok_or(AuthenticationError::NotClient)?;
         let serial = SerialNumber::from_certificate(certificate)?;
         match self.clients.get(&name) {
-            Some(entry) if entry.serials.contains(&serial) => {
+            Some(entry) if entry.accepts_serial(&serial) => {
                 Ok(Caller::new(name, entry, self.denial_log.clone()))
             }
             _ => Err(AuthenticationError::Unlisted { name, serial }),

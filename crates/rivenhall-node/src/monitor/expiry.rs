@@ -7,9 +7,8 @@ use crate::trust::SharedTrust;
 const EXPIRY_WARNING_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
 
 pub(super) fn list_expiry_warnings(trust: &SharedTrust) -> impl Iterator<Item = String> {
-    let node_warning = describe_expiry(trust.get_current().expires_at).map(|expiry| {
-        format!("tls.certificate {expiry}; run `rivenhall tls renew`, and send SIGHUP")
-    });
+    let node_warning = describe_expiry(trust.get_current().expires_at)
+        .map(|expiry| format!("tls.certificate {expiry}; run `rivenhall tls renew`"));
     node_warning.into_iter().chain(describe_client_expiry(trust))
 }
 
@@ -18,7 +17,7 @@ fn describe_client_expiry(trust: &SharedTrust) -> Option<String> {
     let (client, expires_at) = trust.list_client_expiries().into_iter().min_by_key(|it| it.1)?;
     let expiry = describe_expiry(expires_at)?;
     Some(format!(
-        "the certificate of client {client} {expiry}; run `rivenhall client renew`, send SIGHUP, \
+        "the certificate of client {client} {expiry}; run `rivenhall client renew`, \
          and give the client its new files"
     ))
 }

@@ -51,6 +51,8 @@ pub(crate) struct Monitor {
     sample: watch::Sender<Option<Arc<Sample>>>,
     /// The changed settings that the last reload could not apply.
     pub(crate) keys_awaiting_restart: Mutex<BTreeSet<String>>,
+    /// Why the changed certificates or client list are not in use.
+    pub(crate) reload_error: Mutex<Option<String>>,
 }
 
 #[derive(Serialize)]
@@ -107,6 +109,7 @@ impl Monitor {
             forecast: Mutex::default(),
             sample: watch::Sender::default(),
             keys_awaiting_restart: Mutex::default(),
+            reload_error: Mutex::default(),
         })
     }
 

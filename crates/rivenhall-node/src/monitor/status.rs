@@ -60,7 +60,8 @@ impl Monitor {
             .map(ToString::to_string)
             .chain(versions.describe_mismatches(committee))
             .chain(describe_small_budget(committee, status.retention.disk.budget_bytes))
-            .chain(self.describe_pending_restart());
+            .chain(self.describe_pending_restart())
+            .chain(self.describe_failed_reload());
         Ok(proto::GetStatusResponse {
             firm: committee.firm_name(*node).to_owned(),
             version: SOFTWARE_VERSION.to_owned(),
@@ -90,6 +91,14 @@ impl Monitor {
         let keys = Vec::from_iter(self.keys_awaiting_restart.lock().clone()).join(", ");
         (!keys.is_empty())
             .then(|| format!("a restart is pending, because a reload cannot apply {keys}"))
+    }
+
+    fn describe_failed_reload(&self) -> Option<String> {
+        // A syntax error quotes its line, which the unauthenticated HTTP port must not show.
+        let summary = self.reload_error.lock().as_ref()?.lines().next()?.to_owned();
+        Some(format!(
+            "the previous certificates and clients stay in use; correct the file: {summary}"
+        ))
     }
 
     /// The response to `availability_only`, which every client of a slow node requests at once.

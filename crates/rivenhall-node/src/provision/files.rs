@@ -39,7 +39,9 @@ pub(super) fn write_credentials(paths: &TlsFiles, credentials: &Credentials) -> 
 
 pub(super) fn write_toml(path: &Path, value: &impl Serialize, mode: u32) -> Result<()> {
     let text = toml::to_string(value).map_err(io::Error::other);
-    write_file(path, &text.map_err(|error| NodeError::from_io("write", path, error))?, mode)
+    let text = text.map_err(|error| NodeError::from_io("write", path, error))?;
+    // A running node takes a file of 0 bytes for a partly written one.
+    write_file(path, if text.is_empty() { "\n" } else { &text }, mode)
 }
 
 pub(super) fn write_file(path: &Path, text: &str, mode: u32) -> Result<()> {

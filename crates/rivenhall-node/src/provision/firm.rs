@@ -191,6 +191,11 @@ impl FirmDirectory {
     pub fn revoke_superseded_certificates(&self, name: &ClientName) -> Result<()> {
         let mut clients = self.load_clients()?;
         let entry = clients.get_mut(name).ok_or_else(|| self.create_unlisted_error(name))?;
+        if entry.any_serial {
+            let rule = "it has any_serial = true, so every certificate with its name is valid; remove \
+                        that key, and list the valid ones in `serials`";
+            return Err(InvalidInput::new("client name", name, rule).into());
+        }
         entry.serials = Vec::from_iter(entry.serials.pop());
         write_toml(&self.clients_path(), &clients, PRIVATE_MODE)
     }

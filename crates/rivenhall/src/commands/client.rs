@@ -39,6 +39,9 @@ pub(crate) enum Command {
         /// Let it change retention and list all consumers
         #[arg(long)]
         admin: bool,
+        /// Accept every certificate from the firm's CA with this name, for automatic renewal
+        #[arg(long)]
+        any_serial: bool,
         #[command(flatten)]
         validity: ValidityArgument,
     },
@@ -49,7 +52,7 @@ pub(crate) enum Command {
         #[command(flatten)]
         validity: ValidityArgument,
     },
-    /// Remove a client; each node closes its connections at the next SIGHUP
+    /// Remove a client; each node that has the new clients.toml closes its connections
     Revoke {
         #[command(flatten)]
         client: ClientArguments,
@@ -74,7 +77,14 @@ pub(super) fn run(command: Command) -> Result<()> {
     let (firm, name) = (client.firm.open_directory()?, client.name.clone());
     let summary = match command {
         Command::Issue {
-            publish, subscribe, producers, mut consumers, admin, validity, ..
+            publish,
+            subscribe,
+            producers,
+            mut consumers,
+            admin,
+            any_serial,
+            validity,
+            ..
         } => {
             // A node keeps every message until some client has committed it under this name.
             if consumers.is_empty() && !subscribe.is_empty() && !admin {
@@ -82,6 +92,7 @@ pub(super) fn run(command: Command) -> Result<()> {
             }
             let entry = ClientEntry {
                 serials: Vec::new(),
+                any_serial,
                 publish,
                 subscribe,
                 producers,
@@ -105,7 +116,7 @@ pub(super) fn run(command: Command) -> Result<()> {
         }
     };
     print_line(format_args!(
-        "{summary}\nThis takes effect once each node of the firm has {} and receives SIGHUP.",
+        "{summary}\nThis takes effect 2 s after each node of the firm has {}.",
         firm.clients_path().display()
     ))
 }

@@ -28,7 +28,7 @@ pub(crate) enum Command {
     ///
     /// The node opens its data directory and catches up with its peers. If the directory is
     /// missing, empty or damaged, it first recovers from them. It logs to standard error; RUST_LOG
-    /// sets the level. SIGHUP reloads the configuration.
+    /// sets the level. It reloads changed certificates and client lists by itself, and node.toml at SIGHUP.
     Run {
         /// The node's private settings, such as DIR/node-0/node.toml
         #[arg(long, value_name = "FILE")]

@@ -33,7 +33,7 @@ pub(super) fn run(command: Command) -> Result<()> {
         &command;
     let firm = firm.open_directory()?;
     let next_step = format!(
-        "Send {} to every firm, which assembles the committee file again and sends SIGHUP to its nodes.",
+        "Send {} to every firm, which assembles the committee file again and gives it to its nodes.",
         firm.member_path().display()
     );
     match command {
@@ -42,7 +42,7 @@ pub(super) fn run(command: Command) -> Result<()> {
             firm.renew_node(&config, *expires_at)?;
             print_line(format_args!(
                 "wrote {} and {}, which expires at {expires_at}\n\
-                 This takes effect once node {} has both files and receives SIGHUP.",
+                 This takes effect 2 s after node {} has both files.",
                 config.tls.key.display(),
                 config.tls.certificate.display(),
                 config.node_id

@@ -21,6 +21,7 @@ mod pkcs11;
 mod privacy;
 mod process;
 mod publish;
+mod reload;
 mod retention;
 mod retirement;
 mod runbook;
