@@ -252,3 +252,81 @@ What stands in the way:
 - **The code is not shorter.** It has 4578 lines against the relays' 3,902, and 60 constants against 85, counted without unit tests over dissemination, fetching, the peer table and their frames.
   The lag verdict that postponement needs and the pacer's stretch remain. The next cuts are the ack puller, if acks were pushed along a tree and repaired only by subscription, and the scheduler's wait for busy peers.
 - **Credit is a time, and subscriptions have no byte budget.** Their bound is one more copy of the stream.
+
+## The parameters at de926719
+
+The design as these trials left it, with each threshold. The constants in `replica/timing.rs`, `replica/peers` and `replica/dissemination` have the current values.
+
+### Paths
+
+A node has up to ten *neighbors* in its region, and one *partner* in each other region: the node with the same index there.
+Each signer has ten *feeds*: its acks, its batches below 1 KiB per member (16 to 64 KiB), and eight stripes of larger batches. A feed leaves its region at an
+*exit*, which is the signer, or for a stripe one of its neighbors. The exit pushes it to its partners, the *entries*, and they push it to
+their neighbors. Acks take a second exit too. Every other node announces what it gets to its
+neighbors, which pull what they lack.
+
+A peer has *credit* while it echoes sequence numbers within a round trip and a *stall timeout*: 40 ms plus three ack intervals.
+An exit or entry without credit is skipped for the next node, and a neighbor gets announcements instead of batches.
+
+Nodes exchange their round trips to a quorum. The most remote ones set the tail latency, so under sustained load they send two
+batches per ack. Configuring an interval turns this off.
+
+### Repairs
+
+A batch that a neighbor or partner has acked is pulled after 40 ms and an ack interval. Only a third of a region asks other regions
+that early. The other nodes wait 400 ms more, as they do for the claims of all other peers. Partners and one rotating peer also
+announce their newest acks once per interval, so reports cross a cut through any node that reaches both sides. A certificate is fetched after a stall timeout, within a budget of half a core, or less above 256 nodes.
+
+A request that is overdue is repeated at another peer, and its own peer gets no more until it has answered. After a repair, the
+node *subscribes* to the feeds of that path at the same peer, until other peers have brought every item in time for 400 ms.
+If the path then fails again within 2 s, the next subscription lasts for at least 1 s, and four times as long after each relapse, up to 30 s.
+
+Liars that ack only each other can certify a batch before the honest nodes have it. So while over `f/2` peers lag, a batch
+of theirs whose quorum needs them is *postponed* until the other peers have acked it, for at most 1.5 s.
+
+### Congestion
+
+A batch that is queued behind a saturated link or CPU looks withheld, and requesting it again lengthens the queue. So nodes
+measure each connection's queueing delay, and extend their timeouts by it, up to 3 s. A node is *congested* for 5 s once over half of
+its bytes have waited for 40 ms in four recent checks, and for 30 s if that recurs within 5 s. Such a node:
+
+- is skipped as an exit or entry if the next node is not congested, and is the last choice for requests;
+- hands each of its batches to a neighbor, and its claims on its own chain count 400 ms later, in other regions 0.6 to 2.3 s;
+- serves subscriptions only to acks and to its own batches, and announces batches instead of pushing them to its neighbors;
+- ends a subscription also for late second copies, and has none while over a third of its links are congested too;
+- asks its neighbors to write less often: every ack interval, and up to every eighth as its queue grows. Each ack replaces the earlier
+  ones of its signer in a write, and the node acks no more often itself. So a backlog lowers its cost per message.
+
+Duplicates that a node has requested have a budget of a tenth of the new bytes. Beyond that, no request is repeated before its timeout.
+
+A fetch times out after 2 s and six round trips, but its response still arrives. So once `f+1` peers are slow to answer, the timeouts
+grow to three times what they need, up to 2 minutes. A node thus catches up over any link that is faster than the load and carries a range in that time.
+A range that deliveries wait for is also requested from another peer once its own has answered nothing for 0.5 s and four round trips.
+
+### Catching up
+
+A node that is 1.5 s behind `f+1` peers, or more than it can buffer, cannot use the newest batches. It is then *behind*: it gets no pushes but four
+acks per peer and second, and pulls the chains in causal order. Pushes resume at half that lag.
+These times grow with the committee.
+
+Each chain is divided into *ranges*, which close at `range_bytes` or `window_batches`. A node that lacks whole ranges downloads
+them with one certificate each, from the nearest peers that have CPU to spare. Each 4 MiB that is requested from a peer counts as
+one more round trip to it. Peers send live traffic first.
+
+### What liars can do
+
+- A node with connections to fewer than `q-1` peers still delivers, but refuses publishes with `NO_QUORUM` and is not current (C1).
+  Probes take no detour.
+- A liar that drops pushes costs a repair for each path, after which a subscription bypasses it. By forwarding only while it is bypassed, it
+  causes a repair every 30 s. Second copies from subscriptions have no budget, but each feed has at most one.
+- Liars that ack but report no delivery make clients wait for the slowest honest nodes, as silent nodes do.
+- Liars can withhold their batches from some nodes, which delays honest messages that depend on them.
+  Postponement does not help against fewer liars, or if one of them keeps acking.
+- A node with liars on all its links stays about 2 s behind. The others subscribe to its chain, and are not delayed.
+- Liars that supply over half of a node's bytes can fake congestion, which can end its subscriptions and delays its fetches by 3 s.
+  Repeated batches count, so under a light load one liar is enough.
+- A liar that is the nearest source of a batch can delay its fetch by another 5 s. While honest peers are slow, each liar can hold a
+  request for the extended timeout.
+- One liar in another region can fake packet loss, which starts parity.
+- Parity starts after four seconds with a loss, and assumes that losses are independent.
+- A liar that subscribes to all feeds costs each honest node one more copy of the stream, or of its own chain while it is congested.

@@ -1,7 +1,8 @@
-"""Shows each open bug of docs/usage/known-issues.md on real processes.
+"""Shows the open bugs of docs/usage/known-issues.md on real processes.
 
 A script in `scripts` exits 1 while its bug exists, and 0 with `--control`, which leaves out the
-trigger. Once a bug is fixed, test it in the crate that owns it, and delete its script.
+trigger. Once a bug is fixed, test it in the crate that owns it, and delete its script. Some
+other bugs have a `should_panic` test in a crate, which their journal entry names.
 """
 
 import os

@@ -1,4 +1,4 @@
-"""The envelope of docs/usage/privacy.md, reimplemented, against the Rust client's vectors."""
+"""The envelope of encryption.proto, written from its specification, against the Rust client's vectors."""
 
 import hashlib
 import hmac

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times one Python process against 4 local nodes as a Markdown table (docs/usage/python.md).
+"""Times one Python process against 4 local nodes (journal/decisions/python-client.md).
 
 Every receipt is awaited and every payload is compared. CPU is that of all threads of this process.
 """

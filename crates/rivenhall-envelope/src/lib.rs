@@ -1,4 +1,4 @@
-//! The envelope of a private message, as `docs/usage/privacy.md` specifies it.
+//! The envelope of a private message, as `proto/rivenhall/v1/encryption.proto` specifies it.
 //!
 //! A [`Session`] holds one random key, wrapped with HPKE for each reader. Its encoding, the *session
 //! header*, starts each of its envelopes. Each message has its own AES-256-GCM key, so a

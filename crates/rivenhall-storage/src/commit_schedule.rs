@@ -4,6 +4,9 @@
 //! a sync at each step of a message, and a second sync after an own batch. Overlapping commits with tail
 //! copies avoid both, for up to three times the bytes and many times the syncs. So they are used only
 //! on a device that is slow without being busy (`journal/decisions/serial-syncs.md`).
+//!
+//! That is while syncs take at least 4 ms, mostly the same time, and move under 50 MB/s. Up to 8
+//! commits then overlap, and each copies up to 1 MiB of unsynced records.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -1,4 +1,32 @@
 //! File names, atomic replacement, and file operations whose errors name their path.
+//!
+//! | File | Content | If damaged or missing |
+//! |---|---|---|
+//! | `identity` | Committee digest, node ID, random salt | Rebuilt from a segment |
+//! | `*.log` | A *segment* of the log | Repaired |
+//! | `*.index` | A segment's summary, offsets and deliveries with their times. A large one ends with sorted tables for look-ups | Rebuilt from the segment, or restored from `*.index.copy`, which a damaged segment has |
+//! | `checkpoint` | The protocol state after one record | Restored from `checkpoint.copy` |
+//! | `manifest` | Where the log starts, and what each peer has released | Restored from `manifest.copy` |
+//! | `archive-layout` | The ID, URL and extent of the archive | Restored from `archive-layout.copy`, or from the archive |
+//! | `*.carry` | Deleted segments' records that are still needed | Repaired |
+//! | `*.shards` | This node's shards | Rebuilt from peers |
+//! | `*.patch` | A repaired batch and its certificate | Fetched again |
+//! | `base` | The earliest snapshot that the node attests | Restored from `base.copy` |
+//! | `*.outlines` | Deleted batches' headers, numbers and transfers | Derived from peers' batches |
+//! | `*.spare` | A future segment | Removed at start-up |
+//! | `sync-mark` | The index of the last synced record | Rewritten |
+//! | `*.tail` | A copy of records that the segment had not synced | After a power loss, like damage to the last commits; otherwise nothing |
+//! | `cursors` | Commits that a full node has not logged | Restored from `cursors.copy` |
+//! | `stable-ages` | How long segments have been stable | The replay retention starts anew |
+//! | `*.discarded` | Files that a start took out of a damaged log | |
+//! | `disk-loss` | Marks a loss until the log does | |
+//!
+//! Outlines are restored only while their batches are not stable, and for a firm with siblings only
+//! once its cuts (U1) are stable. Otherwise the node warns, and attests no snapshot before its
+//! checkpoint.
+//!
+//! A node that loses both copies of `base` attests no snapshot before its checkpoint. One that
+//! starts without either copy of `cursors` holds more data until its consumers commit again.
 
 use std::fmt;
 use std::io::{self, ErrorKind, IoSlice};

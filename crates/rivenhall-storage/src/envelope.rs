@@ -1,4 +1,13 @@
 //! The envelope that every file starts with: magic, format version, checksum, length and body.
+//!
+//! Integers are little-endian, checksums are CRC-32C, and bodies are encoded with postcard.
+//!
+//! | Bytes | Field |
+//! |---|---|
+//! | 8 | Magic, such as `RVNHSGMT` |
+//! | 4 | Format version: 3; versions 1 and 2 are read too |
+//! | 4 | Checksum of the version and the body; for indexes and checkpoints, after the salt |
+//! | 8 | Body length |
 
 use std::path::Path;
 

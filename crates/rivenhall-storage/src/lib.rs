@@ -5,7 +5,8 @@
 //! [`StoreWriter`] and a [`StoreReader`] that any number of threads can share. A [`Maintainer`]
 //! does all other file work in the background.
 //!
-//! `docs/design/storage.md` specifies the file formats and the recovery cases.
+//! `docs/design/storage.md` has an overview. `directory` lists the files, `envelope` and `segment`
+//! specify their formats, and `recovery` has the cases of a start.
 
 mod archive;
 mod cache;

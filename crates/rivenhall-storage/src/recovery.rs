@@ -18,6 +18,17 @@
 //! | 14 | Case 11 in a restored backup with a sync mark | Truncate the segment before them |
 //! | 15 | A tail copy of records that are not proven synced | First write it to its segment; then case 10 or 11 |
 //! | 16 | The segment of such a copy is missing | Mark the loss |
+//!
+//! A record is *proven synced* if a later segment exists, the checkpoint covers it, or `sync-mark`,
+//! a tail copy or a later record says so.
+//!
+//! A shard or outline file that a start cannot read stays for the next start, until nothing that
+//! was delivered before is needed. If a segment's index is damaged too before the node has noticed
+//! damage to the segment, that segment stays unreadable, or the next start recovers from the peers.
+//!
+//! On a file system with no free byte, a node starts only if it has no loss to mark, no snapshot to
+//! complete and no tail copy that extends the segment. It deletes data only if it still has a spare
+//! segment, which a restart removes.
 
 use std::sync::Arc;
 

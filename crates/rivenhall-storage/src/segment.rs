@@ -1,4 +1,19 @@
 //! The record format of a segment file: appending, reading, and searching past damage.
+//!
+//! After the envelope, records follow without padding:
+//!
+//! | Bytes | Field |
+//! |---|---|
+//! | 8 | Log index, consecutive from 1 |
+//! | 8 | The highest index that was synced when this record was written |
+//! | 4, 4 | Lengths of the metadata and the payload |
+//! | 4, 4 | Their checksums |
+//! | 8 | Tag: BLAKE3, keyed with the salt, of the segment's first index, the record's offset and the 32 bytes above |
+//! | any | Metadata: the encoded record |
+//! | any | Payload: a batch's body |
+//!
+//! Publishers do not know the salt, so a payload cannot imitate a record. The tag also invalidates
+//! the old content of a reused file.
 
 use bytes::{Buf, BufMut, Bytes};
 use crc_fast::crc32_iscsi;

@@ -32,6 +32,13 @@ enum Command {
     /// Write the keys and configuration for running a scenario on many machines
     Prepare(PrepareOptions),
     /// Run this machine's share of a prepared scenario; repeat the command after a power loss
+    ///
+    /// Allow 1,000 nodes a minute to connect; `start_seconds` reports what they took. With
+    /// --time-limit, a run that does not drain still ends at a known time, with its records.
+    ///
+    /// After a power loss, a machine's last second of receipts is not on record, unless the clients
+    /// run on a --client-host. The machines adopt the clock of host 0, and report the remaining
+    /// difference as `clock_error_ms`. It adds to the latency, but no check depends on a clock.
     Host(HostOptions),
     /// Measure the lag that this machine adds to a broadcast without any protocol
     NullBroadcast(NullBroadcastOptions),

@@ -1,4 +1,4 @@
-//! Keeps the documents' links, and the tests that `docs/usage/guarantees.md` cites, valid.
+//! Keeps the documents' links, and the tests that `tests/README.md` cites, valid.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -34,7 +34,7 @@ fn list_tests(path: &Path) -> Vec<String> {
 #[test]
 fn every_cited_test_and_scenario_exists() {
     let root = get_repository_root();
-    let document = fs::read_to_string(root.join("docs/usage/guarantees.md")).unwrap();
+    let document = fs::read_to_string(root.join("tests/README.md")).unwrap();
     let code_spans = document.split('`').skip(1).step_by(2);
     let mut references: Vec<_> =
         code_spans.filter(|span| span.contains('_') || span.ends_with(".toml")).collect();
@@ -42,10 +42,7 @@ fn every_cited_test_and_scenario_exists() {
     let sources = list_files(&root.join("crates"), "rs");
     let tests = Vec::from_iter(sources.iter().flat_map(|path| list_tests(path)));
     references.retain(|&name| !tests.iter().any(|test| test == name) && !root.join(name).is_file());
-    assert!(
-        references.is_empty(),
-        "docs/usage/guarantees.md cites {references:?}, which do not exist"
-    );
+    assert!(references.is_empty(), "tests/README.md cites {references:?}, which do not exist");
 }
 
 /// The text of the Markdown file at `path`, without its fenced code blocks.

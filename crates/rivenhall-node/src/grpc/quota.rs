@@ -4,6 +4,19 @@
 //! hold as much as it leaves free, and a call as much as it leaves to its client. One client
 //! therefore gets at most half of a quota and one call a third, and some of it always remains for a
 //! light user.
+//!
+//! A client is all connections with one name. Of the concurrent reads it gets a third, and its
+//! subscriptions get another third of the disk reads. If its flood saturates the node's peer links,
+//! other clients' messages still queue behind those that it has in flight.
+//!
+//! | Quota | Beyond the share |
+//! |---|---|
+//! | Messages without a receipt | The stream pauses, or gets `OVERLOADED` |
+//! | Unread requests | `OVERLOADED` or `RESOURCE_EXHAUSTED` |
+//! | Responses that are unread for 250 ms; open calls | `RESOURCE_EXHAUSTED` |
+//! | Open sessions | `OVERLOADED` |
+//! | Reads of the log | The call waits |
+//! | Reads of the archive | `UNAVAILABLE` after 10 s |
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};

@@ -2,6 +2,14 @@
 //!
 //! A [`Liar`] holds a member's key and sits between an honest replica and the network. Like the
 //! replica, it has no I/O and no clock, and its seed determines all that it does.
+//!
+//! To run one directly beside the other nodes of a generated cluster:
+//!
+//! ```sh
+//! rivenhall dev --nodes 4 --nodes-per-firm 2 --dir cluster --generate-only
+//! echo 'behaviors = { conflicting_content = "0s" }' > cluster/node-3/liar.toml
+//! rivenhall-testbed node run --config cluster/node-3/node.toml
+//! ```
 
 mod acks;
 mod chain;

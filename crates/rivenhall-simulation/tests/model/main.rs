@@ -8,6 +8,8 @@
 //!
 //! Certificates use each node's first matching ack, and a recovering node gets its peers' replies
 //! to its last round in one step.
+//!
+//! The model has no honest sender, dependency, timeout or storage code.
 
 mod liar;
 mod node;

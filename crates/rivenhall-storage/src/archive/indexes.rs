@@ -3,6 +3,11 @@
 //! An index has a MAC under a secret of the node, and lists the hashes of its parts. So the MAC
 //! covers a chunk's contents, their order and the links between copies. A *legacy* index is from a
 //! release without MACs or from a predecessor, and gets one in the background.
+//!
+//! That runs newest first, and pauses at an unreadable index. For a legacy chunk, a subscription
+//! also verifies each certificate, the order against the dependencies, and that linked copies are
+//! equal. Other changes from before the MAC, such as a removed link, are not detected. So an
+//! archive whose newest index has no MAC needs the data directory that wrote it, or an adoption.
 
 use std::sync::Arc;
 

@@ -1,4 +1,18 @@
 //! The names of a node's objects, and verified reads and writes of them.
+//!
+//! An archive's keys start with the committee digest. A *chunk* is up to 32 MiB of consecutive
+//! deliveries. Its parts are written first, and a create-only write of its index commits it.
+//!
+//! | Key | Content |
+//! |---|---|
+//! | `committee.toml`, `owner` | The committee file; the owner's node ID |
+//! | `node-N/id` | The ID of this node's archive, which each index repeats |
+//! | `node-N/chunks/000/000/001.index`, `.copy` | A keyed BLAKE3 MAC, a chunk's deliveries, and each record's location and checksum |
+//! | `node-N/chunks/000/000/001.rebuilt` | A rebuilt index, if damaged objects occupy both other keys |
+//! | `node-N/parts/0/HASH` | Up to 2 MiB of records as a size-prefixed LZ4 block, named by its BLAKE3 hash |
+//! | `node-N/patches/CHAIN-HEIGHT` | A repaired batch and its certificate |
+//!
+//! Indexes, patches, `id` and `owner` have the envelope `RVNHARCV`, whose checksum covers the key.
 
 use std::collections::BTreeSet;
 use std::io;

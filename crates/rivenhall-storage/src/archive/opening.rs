@@ -2,6 +2,15 @@
 //!
 //! An unmounted volume, a gateway without its backend and a wrong URL all answer "not found". So a
 //! missing object never shortens a known layout; only the operator's `--adopt-archive` does.
+//!
+//! The node checks the archive at its start, around each upload and once a minute. A new URL needs
+//! no adoption while the log holds all that the old one did. An archive from a later epoch needs
+//! none either: the node reports it until it has learned that epoch.
+//!
+//! At a new URL, an adoption or the return of a missing archive, the node verifies the chunks of
+//! what its log holds, and releases and deletes nothing meanwhile. It also does so if the newest
+//! chunk and one of the eight before it lack their last parts. If a chunk is incomplete, it uploads
+//! the log again, which at a new URL needs an adoption if the archive also has older history.
 
 use std::sync::Arc;
 

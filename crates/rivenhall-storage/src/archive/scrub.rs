@@ -1,4 +1,9 @@
 //! Finds damaged objects before a reader does.
+//!
+//! It verifies about 32 MiB or 64 chunks a minute: half in the chunks of the last minute, and half
+//! in a pass over all, each newest first. The node does not read a chunk again just before it
+//! deletes those batches from its log, so only the scrub finds a single object that has
+//! disappeared.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;

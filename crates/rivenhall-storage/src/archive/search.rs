@@ -1,4 +1,7 @@
 //! Finds the chunks that a request needs, with a logarithmic number of reads.
+//!
+//! Beyond 4,096 producers, the search for a retried message reads more indexes as their number
+//! grows.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;

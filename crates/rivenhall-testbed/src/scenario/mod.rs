@@ -1,4 +1,28 @@
 //! Scenario files: their format and validation. A loaded [`Scenario`] can always be run.
+//!
+//! Only `topology.nodes` and the load are required. The main optional tables are:
+//!
+//! | Table | Purpose |
+//! |---|---|
+//! | `[[faults]]` | An `action` at a time after the load starts |
+//! | `[random_faults]` | A schedule that is drawn from the seed instead |
+//! | `[liars]` | Nodes that lie, and when each behavior starts |
+//! | `[roaming]` | Subscribers that keep changing their node |
+//! | `[limits]`, `[[node_settings]]` | Keys of `committee.toml` and `node.toml` |
+//! | `[expect]` | Limits on refusals, memory, disk and catch-up time |
+//!
+//! The actions are `kill`, `restart`, `pause`, `resume`, `partition`, `heal`, `power_loss`,
+//! `empty_disk`, `backup_disk`, `old_disk`, `slow_disk`, `starve_cpu` and `change_committee`. A
+//! schedule must end without a partition, with at most `f` nodes stopped, and with a running node
+//! in every firm. A node that `add_learners` adds has no clients, and its links have no emulated
+//! delay.
+//!
+//! A scenario that allows no refusal also needs a machine that sustains its rate: `retention.toml`
+//! needs syncs of at most about 4 ms. With `--max-backlog 2000`, publishers wait while a subscriber
+//! lacks that many messages, and every expectation stays. Faults keep their times. The run then
+//! lasts as long as its messages take, so it checks no rate. `scripts/test` runs `retention.toml`
+//! that way, and again at its full rate with refusals allowed. The simulator's `retention` test
+//! checks that rate in simulated time.
 
 mod expectations;
 mod extra_load;

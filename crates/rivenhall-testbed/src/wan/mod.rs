@@ -2,6 +2,9 @@
 //!
 //! The proxy cannot read TLS, so each node gets a committee file with its own proxy addresses. The port
 //! identifies the target, and the loopback address the dialer. That takes one listener per node.
+//!
+//! The proxies take `n(n+1)` open files, so 128 nodes fit in 20,000. As root,
+//! `experiments/cold-start/emulate_links.py` runs a few nodes over real delayed packets instead.
 
 mod datagrams;
 mod link;

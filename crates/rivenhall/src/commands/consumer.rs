@@ -19,7 +19,9 @@ pub(crate) enum Command {
     ///
     /// The lag counts the delivered messages that the consumer has not committed. The state
     /// "blocking" marks the consumer that holds a node's oldest unreleased message, and
-    /// "node-behind" one that has caught up with a node that is not current.
+    /// "node-behind" one that has caught up with a node that is not current. No client has
+    /// committed for a "never-connected" one, and an "abandoned" one holds nothing until it has
+    /// caught up. Any other is "current" or "behind".
     List {
         #[command(flatten)]
         profile: ProfileArgument,

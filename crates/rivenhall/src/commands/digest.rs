@@ -17,6 +17,13 @@ const LANE_COUNT: usize = 1024;
 ///
 /// It is equal on every honest node, whatever the order of delivery, and counts a retried message
 /// once. The command reads every message in the range, and fails if one is deleted.
+///
+/// The digest is an LtHash, which an application can also maintain. Each fingerprint is expanded to
+/// 2,048 bytes of BLAKE3 output, read as 1,024 little-endian 16-bit integers. These vectors are
+/// added modulo 65,536, and the digest is the BLAKE3 hash of the sum in the same encoding.
+///
+/// A message with two copies, which only releases before 0.2.0 could certify, counts if --at covers
+/// any of them and --since covers none. A node that has not reached --at waits for it.
 #[derive(Args)]
 pub(crate) struct Arguments {
     #[command(flatten)]

@@ -38,6 +38,13 @@ const STDIN_PATH: &str = "-";
 ///
 /// Messages are pipelined, and retried through backpressure and failover. Receipts are JSON lines
 /// in input order. The command stops at the first message that is not certified.
+///
+/// With --lines, a message has no line ending or leading byte-order mark. A line is refused if it
+/// is not UTF-8, or contains a NUL, a lone CR or another byte-order mark. The command publishes
+/// nothing if standard input or output is closed.
+///
+/// A missing --after or --requires is refused after 5 s, or just before an explicit --timeout
+/// passes. The profile's nodes share that time, up to 10 minutes each.
 #[derive(Args)]
 #[command(after_help = exit_status::HELP)]
 pub(crate) struct Arguments {

@@ -35,6 +35,28 @@ pub(super) const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 /// Starts at the first message unless given a cursor, and follows new messages. Each line has a
 /// cursor that resumes after it on any node. A payload that is not UTF-8 is in payload_base64.
 /// A private message has no payload unless its access is "decrypted".
+///
+/// --since goes by when the serving node has delivered a message, so its timestamp may be earlier.
+/// A time before that node's upgrade to 0.2.0 gives all messages from before the upgrade. A time
+/// before the oldest retained message needs --from earliest.
+///
+/// --consumer commits five times a second and at the end. A line counts once it is synced to a
+/// file, read from a pipe or a Unix stream socket, or written to a terminal or /dev/null. Any other
+/// output is refused. With --subject, commits pass the last line, so resume without --cursor unless
+/// the node has lost its disk.
+///
+/// --exec runs one /bin/sh command at a time, with 10 ms or at most about 8 MiB of lines as its
+/// input. After SIGTERM, a running command has 5 s to finish.
+///
+/// When it appends to a file, the command first removes a partial last line. It only ends that line
+/// if another process has locked the file, and starts with an empty line if it may not read the
+/// file. A kill leaves a partial line in a pipe only above fs.pipe-max-size. There and in a socket,
+/// the next command that inherits the output first ends that line.
+///
+/// At SIGINT or SIGTERM it commits what was read, and exits 0. It exits 1 if that cuts --until,
+/// --count or --idle-timeout short, or if a full pipe blocks it for 10 s. It also fails if no node
+/// is reachable for 30 s (120 s if a node has a queue of TLS handshakes), or with --idle-timeout if
+/// none becomes current within 8 s.
 #[derive(Args)]
 pub(crate) struct Arguments {
     #[command(flatten)]

@@ -1,5 +1,47 @@
 //! Decides whether this node may sign: it checks the disk against what peers hold (S2), and
 //! recovers if the disk lacks something (S3 to S5). It enters a new epoch in the same way (M6).
+//!
+//! # Why it is safe
+//!
+//! Let node `R` recover with `q` reports, and let `X` be a batch for which a certificate can be
+//! assembled, at any time.
+//!
+//! **If `R` sent `X`,** the certificate and the reports share an honest node. It voted before it
+//! reported, because it casts no such vote afterwards (S3). So its reported tip includes `X`, and
+//! every valid opening extends `X`, even if `R` lies.
+//!
+//! The same holds for a sibling's opening, so competing writers can do no more than one liar.
+//!
+//! **If `R` voted for `X`,** no ack of the certificate names the new incarnation (B8). The other
+//! `q-1` voters and the `q` reporters share `2q-n > f` nodes. One of them is honest, and it voted
+//! first. So `R` adopts a tip that includes `X`, or holds evidence of a fork and never votes on
+//! that chain again.
+//!
+//! **If `X` is confirmed,** `q` nodes had reported its delivery in acks that satisfy B8. One of
+//! them is an honest reporter for `R`. It delivered `X` before its report, or has itself recovered
+//! `X` since. So `R` delivers `X` before it signs.
+//!
+//! **If `R` has shown `X` or reported it eligibly,** `X` was certified. So `R` adopts a tip that
+//! includes it, and every later opening extends it (S7, cases 1 and 2). In case 3, equal
+//! incarnations mean that no peer has lost a disk between two of the replies, so a holder has
+//! replied. In case 4, `R` made no eligible report after that ack.
+//!
+//! **If `R` reported for another node's opening,** it may have forgotten that. But one honest node
+//! is among the reporters of both. If it named the other node's incarnation first, `R` has recorded
+//! that again. Otherwise its ack supersedes that of `R`, and the opening violates B8.
+//!
+//! **If `R` has forgotten an announcement** of round `r`, then `q` peers have recorded round `r-1`,
+//! and an honest one says so in S2. `R` therefore opens round `r+1` or higher, which nothing from
+//! the lost disk can supersede. This is why it announces two rounds.
+//!
+//! # Why it ends
+//!
+//! Each report is fixed, and a faulty sender can keep the node from storing a reported tip in only
+//! three ways. It can give the node another branch; the node then shows its header to the reporter,
+//! who finds the evidence. It can supersede the tip with an opening; the reporter then names a
+//! lower ancestor, down to its delivered tip. It can fill the node's quota of undelivered batches;
+//! but each chain keeps space for one batch, and the smallest valid budget holds the superseded
+//! batches of `f` senders.
 
 mod adoption;
 mod announcers;

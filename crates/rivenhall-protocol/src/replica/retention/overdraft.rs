@@ -2,6 +2,10 @@
 //!
 //! A sender relies on the peers with the largest capacities, and cannot withdraw a signed batch when
 //! one of them fails. A liar can feign that, so the overdraft is small and is not renewed.
+//!
+//! It is 1,024 producers per chain and start, in batches that `f+1` nodes have acked and that have
+//! stalled for 2 s. The sender's ack suffices while all chains' producers fit in a quarter of the
+//! node's capacity, where each chain counts with at least its sender's limit.
 
 use std::time::Duration;
 

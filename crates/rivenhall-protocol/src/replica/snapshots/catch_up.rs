@@ -1,4 +1,8 @@
 //! How long catch-up (R5) has been without progress, although peers respond.
+//!
+//! `status` asks for `--rejoin` after 3 s, or after 30 s if a peer has an archive or claims to have
+//! the batches. The flag permits a skip only under the same condition, and has no effect once the
+//! node is current.
 
 use std::time::Duration;
 

@@ -3,6 +3,19 @@
 //! A takeover ends every stream of the superseded node. So time counts only while this node is
 //! current itself, and each attempt doubles the chain's timeouts. A node's own chain has no backoff:
 //! it cannot publish meanwhile, and its siblings' backoff lets it win.
+//!
+//! The timeouts grow to at most 8 times those below, and a disconnected node has no backoff unless
+//! its chain is forked. They are multiplied by `n/64`, rounded up, and extended by up to 3 s while
+//! the node's own input is queued. From 100 nodes on, each disconnected voter with a lower ID adds
+//! `n²` times 0.1 µs, so that many takeovers happen in turn.
+//!
+//! | Cause | Time |
+//! |---|---|
+//! | The chain owns a requested token, and its node sends nothing | 500 ms |
+//! | The chain owns a requested token, and does not transfer it | 5 s. Beyond those, the timer pauses between requests, for up to a minute |
+//! | The chain is forked | 500 ms |
+//! | An announced incarnation has no delivered opening, and unless the chain is forked or removed, none that this node or `f+1` have acked | 2 s |
+//! | The chain delivers nothing, keeps this node at a quarter of its producers (D2), and its node is disconnected | 5 s |
 
 use std::collections::BTreeMap;
 use std::time::Duration;

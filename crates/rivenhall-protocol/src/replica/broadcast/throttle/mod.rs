@@ -4,6 +4,17 @@
 //! The window (B2) opens at the pace of the fastest quorum, so it protects neither the other nodes
 //! nor any subscriber. Those report their lag instead. Every node derives the limits from the
 //! reports, and sends and acks each chain within them. Rates are [costs](compute_cost) per second.
+//!
+//! A batch costs at least 1 KiB per requirement and run of one producer's messages, plus 256 bytes
+//! per message. Acks report a lag from 100 ms on. A subscriber counts from when it has caught up
+//! until it is 3 s behind. A backlog that lasts 3 s is refused with `OVERLOADED`.
+//!
+//! | Limited | When | To | At least |
+//! |---|---|---|---|
+//! | A *flooding* firm | Its share exceeds 1.25 times that of the last minute, plus 2% | What causes no lag at any node | That share, or what raises the total to 80% of the guaranteed rate |
+//! | All firms, by max-min fairness | The mean lag of all nodes reaches 500 ms, or 150 ms with one region | What holds it there | The guaranteed rate |
+//!
+//! A firm that raises its share over minutes does not flood.
 
 mod flood;
 mod reports;
