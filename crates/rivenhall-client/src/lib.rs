@@ -18,6 +18,7 @@
 //! # }
 //! ```
 
+mod certificate;
 mod client;
 mod consumer;
 mod error;
@@ -36,6 +37,7 @@ mod selector;
 mod subscriber;
 
 pub use bytes::Bytes;
+pub use certificate::{InvalidCertificate, VerifiedCertificate};
 pub use client::Client;
 pub use consumer::Consumer;
 pub use error::Error;

@@ -1,4 +1,4 @@
-//! `rivenhall cursor`: compares and merges cursors, and finds and removes orphaned entries.
+//! `rivenhall cursor`: converts, compares and merges cursors, and finds and removes orphaned entries.
 
 use std::cmp::Ordering;
 use std::path::{Path, PathBuf};
@@ -11,9 +11,25 @@ use rivenhall_protocol::{Committee, Cursor, MessageId, Sequence, format_nodes};
 use crate::arguments::ProfileArgument;
 use crate::output::{print_diagnostic, print_line};
 
-/// Compare, merge or check cursors
+/// Encode, decode, compare, merge or check cursors
 #[derive(Subcommand)]
 pub(crate) enum Command {
+    /// Print the cursor that covers each ID and the earlier messages of its sender
+    Encode {
+        /// The committee file, such as DIR/committee.toml
+        #[arg(long, value_name = "FILE")]
+        committee: PathBuf,
+        /// An entry of a gRPC cursor, as SENDER:SEQUENCE; without any, the cursor covers nothing
+        #[arg(value_name = "ID")]
+        ids: Vec<MessageId>,
+    },
+    /// Print the last message of each sender that CURSOR covers, as one SENDER:SEQUENCE per line
+    Decode {
+        /// The committee file, such as DIR/committee.toml
+        #[arg(long, value_name = "FILE")]
+        committee: PathBuf,
+        cursor: String,
+    },
     /// Print whether FIRST is equal to, ahead of, behind or concurrent with SECOND
     Compare {
         /// The committee file, such as DIR/committee.toml
@@ -47,6 +63,16 @@ pub(crate) enum Command {
 
 pub(super) async fn run(command: Command) -> Result<()> {
     match command {
+        Command::Encode { committee, ids } => {
+            let (_, committee) = CommitteeFile::load_with_committee(committee)?;
+            let cursor = Cursor::from_iter(ids);
+            cursor.validate(&committee)?;
+            print_line(cursor.to_token(&committee))
+        }
+        Command::Decode { committee, cursor } => {
+            let (_, cursors) = parse_cursors(&committee, &[cursor])?;
+            cursors[0].entries().try_for_each(print_line)
+        }
         Command::Compare { committee, first, second } => {
             let (_, cursors) = parse_cursors(&committee, &[first, second])?;
             print_line(match cursors[0].partial_cmp(&cursors[1]) {

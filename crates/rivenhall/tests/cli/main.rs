@@ -6,6 +6,7 @@ mod certificate;
 mod cluster;
 mod committee;
 mod consumer;
+mod cursor;
 mod damage;
 mod demo;
 mod deployment;

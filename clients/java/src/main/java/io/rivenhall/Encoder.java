@@ -1,0 +1,100 @@
+package io.rivenhall;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/** Writes a request in the postcard format: varints, and a length before each string or list. */
+final class Encoder {
+  private byte[] buffer = new byte[64];
+  private int length;
+
+  Encoder writeLong(long value) {
+    reserveBytes(10);
+    for (; (value & ~0x7fL) != 0; value >>>= 7) {
+      buffer[length++] = (byte) (value | 0x80);
+    }
+    buffer[length++] = (byte) value;
+    return this;
+  }
+
+  Encoder writeBoolean(boolean value) {
+    return writeLong(value ? 1 : 0);
+  }
+
+  Encoder writeBytes(byte[] value) {
+    writeLong(value.length).reserveBytes(value.length);
+    System.arraycopy(value, 0, buffer, length, value.length);
+    length += value.length;
+    return this;
+  }
+
+  Encoder writeString(String value) {
+    for (int index = 0; index < value.length(); index++) {
+      // `getBytes` would replace an unpaired surrogate with a question mark.
+      if (Character.isSurrogate(value.charAt(index))) {
+        if (!StandardCharsets.UTF_8.newEncoder().canEncode(value)) {
+          throw new InvalidInputException("invalid string: it contains an unpaired surrogate");
+        }
+        break;
+      }
+    }
+    return writeBytes(value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  Encoder writeDuration(Duration value) {
+    if (value.isNegative()) {
+      throw new InvalidInputException("invalid duration " + value + ": expected at least 0");
+    }
+    return writeLong(value.getSeconds()).writeLong(value.getNano());
+  }
+
+  Encoder writeNodeId(int node) {
+    return writeLong(MessageId.validateNodeId(node));
+  }
+
+  Encoder writeCursor(Cursor cursor) {
+    return writeString(cursor.toString());
+  }
+
+  <T> Encoder writeNullable(T value, BiConsumer<Encoder, T> writeValue) {
+    writeBoolean(value != null);
+    if (value != null) {
+      writeValue.accept(this, value);
+    }
+    return this;
+  }
+
+  <T> Encoder writeList(Collection<T> values, BiConsumer<Encoder, T> writeValue) {
+    writeLong(values.size());
+    for (T value : values) {
+      writeValue.accept(this, value);
+    }
+    return this;
+  }
+
+  Encoder writeHeaders(Map<String, String> headers) {
+    return writeList(
+        headers.entrySet(),
+        (output, header) -> output.writeString(header.getKey()).writeString(header.getValue()));
+  }
+
+  Encoder writeRequirements(List<Requirement> requirements) {
+    return writeList(requirements, (output, requirement) -> requirement.encode(output));
+  }
+
+  byte[] toBytes() {
+    return length == buffer.length ? buffer : Arrays.copyOf(buffer, length);
+  }
+
+  /** A large last field fits exactly, so that {@link #toBytes} does not copy it again. */
+  private void reserveBytes(int count) {
+    if (count > buffer.length - length) {
+      buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(length, count), 2 * length));
+    }
+  }
+}

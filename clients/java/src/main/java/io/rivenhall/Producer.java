@@ -1,0 +1,372 @@
+package io.rivenhall;
+
+import java.time.Duration;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * Numbers messages consecutively, and retries each under its number until it has an outcome.
+ *
+ * <p>The first refused or unknown message <b>stops</b> the producer: every later message fails too,
+ * until {@link #resume}. So the certified messages are always a prefix of the published ones.
+ *
+ * <p>One daemon thread per producer completes the futures, in the order of their publishes. An
+ * action that is attached without {@code Async} runs on that thread. It may publish, but it delays
+ * all later futures, and must not wait for one.
+ */
+public final class Producer implements AutoCloseable {
+  /** The window does not count completed messages whose futures wait for a slow action. */
+  private static final int MAX_PENDING_COUNT = 1 << 20;
+
+  private final RivenhallClient client;
+  private final long handle;
+  private final long outcomesHandle;
+  private final Thread completionThread = new Thread(this::completeFutures, "rivenhall-producer");
+
+  /** Keeps {@link #futures} in the order of the native queue of outcomes. */
+  private final ReentrantLock publishLock = new ReentrantLock();
+
+  private final Deque<ReceiptFuture> futures = new ConcurrentLinkedDeque<>();
+  private final Object completionMonitor = new Object();
+  private volatile long publishedCount;
+  private volatile long completedCount;
+  private volatile Throwable abortCause;
+
+  /** The lowest number without a receipt. */
+  private volatile long expectedSequence;
+
+  private static final class ReceiptFuture extends CompletableFuture<Receipt> {
+    @Override
+    public boolean cancel(boolean mayInterruptIfRunning) {
+      return false;
+    }
+  }
+
+  private Producer(RivenhallClient client, Decoder input, long firstSequence) {
+    this.client = client;
+    handle = input.readLong();
+    outcomesHandle = input.readLong();
+    expectedSequence = firstSequence;
+    completionThread.setDaemon(true);
+  }
+
+  /**
+   * Gives a message the next number and queues it. This blocks only while the window is full, and
+   * to fetch the keys of a private message's readers. If it throws, the message is not queued and
+   * has used no number.
+   *
+   * @param publication the message
+   * @return its receipt, or a {@link RefusedException} or an {@link UnknownOutcomeException}; the
+   *     future cannot be cancelled, and a timeout on it leaves the message in flight
+   * @throws InterruptedException if the thread is interrupted before the message is queued
+   * @throws InvalidInputException if a header, a requirement or a cursor is malformed
+   * @throws ClosedException if the producer is closed before the message is queued
+   */
+  public CompletableFuture<Receipt> publish(Publication publication) throws InterruptedException {
+    byte[] request = publication.encoding;
+    waitForCompletions(publishedCount - MAX_PENDING_COUNT);
+    ReceiptFuture future = new ReceiptFuture();
+    publishLock.lockInterruptibly();
+    try {
+      futures.addLast(future);
+      try {
+        Decoder.openInterruptibly(Native.publish(handle, request));
+      } catch (InterruptedException | InvalidInputException | ClosedException error) {
+        futures.removeLast();
+        throw error;
+      } catch (RuntimeException | Error error) {
+        // The message may be queued. Its future is the last, so no other gets a wrong outcome.
+        abort(error);
+      }
+      publishedCount++;
+      return future;
+    } finally {
+      publishLock.unlock();
+    }
+  }
+
+  /**
+   * Publishes a public message without headers or dependencies.
+   *
+   * @param subject dot-separated tokens, such as {@code settlement.order}
+   * @param payload any bytes, which are copied
+   * @return as {@link #publish(Publication)}
+   * @throws InterruptedException if the thread is interrupted before the message is queued
+   */
+  public CompletableFuture<Receipt> publish(String subject, byte[] payload)
+      throws InterruptedException {
+    return publish(Publication.of(subject, payload));
+  }
+
+  /**
+   * Waits until the futures of all earlier publishes are complete.
+   *
+   * @throws ProducerStoppedException if a message has failed since the last {@link #resume}
+   * @throws IllegalStateException if an action on one of those futures calls it
+   * @throws InterruptedException if the thread is interrupted; the messages stay in flight
+   */
+  public void flush() throws InterruptedException {
+    if (Thread.currentThread() == completionThread) {
+      throw new IllegalStateException("flush() would deadlock in an action on a receipt's future");
+    }
+    waitForCompletions(publishedCount);
+    PublishException.Failure failure = getStopFailure();
+    if (failure != null) {
+      throw new ProducerStoppedException(failure);
+    }
+  }
+
+  /**
+   * Waits for all outcomes, and lets a stopped producer publish again. A named producer continues
+   * at its lowest number without a receipt, and a number with an unknown outcome accepts only the
+   * same content. An unnamed one continues under a new name, so a repetition may be delivered
+   * twice.
+   *
+   * @return the number of the next message
+   * @throws InterruptedException if the thread is interrupted
+   */
+  public long resume() throws InterruptedException {
+    return Decoder.openInterruptibly(Native.resume(handle, Native.NO_REQUEST)).readLong();
+  }
+
+  /** {@return whether a message has failed since the last {@link #resume}} */
+  public boolean isStopped() {
+    return getStopFailure() != null;
+  }
+
+  /** {@return the totals since the producer was created} */
+  public ProducerCounters getCounters() {
+    return ProducerCounters.decode(Decoder.open(Native.getCounters(handle, Native.NO_REQUEST)));
+  }
+
+  /**
+   * Rejects new publishes, and waits until the futures of the queued messages are complete. Only
+   * they and {@link #flush} report a failure. An interrupt ends the wait and stays set, and the
+   * futures then complete in the background.
+   */
+  @Override
+  public void close() {
+    Native.release(handle, Native.NO_REQUEST);
+    try {
+      if (Thread.currentThread() != completionThread) {
+        completionThread.join();
+      }
+    } catch (InterruptedException error) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private PublishException.Failure getStopFailure() {
+    return abortCause != null
+        ? getAbortFailure()
+        : Decoder.open(Native.getStopFailure(handle, Native.NO_REQUEST))
+            .readNullable(PublishException.Failure::decode);
+  }
+
+  private void waitForCompletions(long count) throws InterruptedException {
+    if (completedCount < count && Thread.currentThread() != completionThread) {
+      synchronized (completionMonitor) {
+        while (completedCount < count) {
+          completionMonitor.wait();
+        }
+      }
+    }
+  }
+
+  private void setCompletedCount(long count) {
+    synchronized (completionMonitor) {
+      completedCount = count;
+      completionMonitor.notifyAll();
+    }
+  }
+
+  private void abort(Throwable cause) {
+    abortCause = cause;
+    Native.release(handle, Native.NO_REQUEST);
+  }
+
+  private PublishException.Failure getAbortFailure() {
+    String description = String.valueOf(abortCause);
+    return new PublishException.Failure(description, "INTERNAL", "INTERNAL", expectedSequence);
+  }
+
+  private void completeFutures() {
+    try {
+      while (completeNextFutures()) {}
+    } catch (RuntimeException | Error error) {
+      abort(error);
+    }
+    // The handle is released, so a publish that takes the lock from now on queues nothing.
+    publishLock.lock();
+    List<ReceiptFuture> unresolved = List.copyOf(futures);
+    publishLock.unlock();
+    for (ReceiptFuture future : unresolved) {
+      future.completeExceptionally(new UnknownOutcomeException(getAbortFailure()));
+    }
+    setCompletedCount(Long.MAX_VALUE);
+    Native.release(outcomesHandle, Native.NO_REQUEST);
+    client.unregisterChild(this);
+  }
+
+  /** Returns false once the producer is closed and has no further outcome. */
+  private boolean completeNextFutures() {
+    Decoder input = Decoder.open(Native.readOutcomes(outcomesHandle, Native.NO_REQUEST));
+    int count = input.readInt();
+    for (int index = 0; index < count; index++) {
+      ReceiptFuture future = futures.getFirst();
+      // The cases follow the variants of `OutcomeFields` in `producer.rs`.
+      switch (input.readInt()) {
+        case 0 -> {
+          Receipt receipt = new Receipt(input);
+          expectedSequence = receipt.producerSequence() + 1;
+          future.complete(receipt);
+        }
+        case 1 ->
+            future.completeExceptionally(
+                new RefusedException(PublishException.Failure.decode(input)));
+        default ->
+            future.completeExceptionally(
+                new UnknownOutcomeException(PublishException.Failure.decode(input)));
+      }
+      futures.removeFirst();
+    }
+    setCompletedCount(completedCount + count);
+    return count > 0;
+  }
+
+  /** Builds a {@link Producer}. {@link RivenhallClient#newProducer} returns one. */
+  public static final class Builder {
+    private final RivenhallClient client;
+    private String name;
+    private long firstSequence = 1;
+    private Duration timeout;
+    private Duration dependencyTimeout;
+    private Duration failoverTimeout;
+    private Long windowBytes;
+    private Boolean attachObserved;
+    private boolean requestCertificates;
+    private Integer preferredNode;
+
+    Builder(RivenhallClient client) {
+      this.client = client;
+    }
+
+    /**
+     * Names the producer, so that it can repeat a publish after a restart and others can require
+     * its messages. The default is a random name.
+     *
+     * @param name unique in the firm
+     * @param firstSequence the next free number, or a used one to repeat its content
+     * @return this builder
+     */
+    public Builder name(String name, long firstSequence) {
+      this.name = Objects.requireNonNull(name, "name");
+      this.firstSequence = firstSequence;
+      return this;
+    }
+
+    /**
+     * Sets how long the producer retries without receiving any receipt.
+     *
+     * @param timeout 30 s by default
+     * @return this builder
+     */
+    public Builder timeout(Duration timeout) {
+      this.timeout = Objects.requireNonNull(timeout, "timeout");
+      return this;
+    }
+
+    /**
+     * Sets how long each node waits for a message's dependencies.
+     *
+     * @param timeout 5 s by default, and at most 600 s
+     * @return this builder
+     */
+    public Builder dependencyTimeout(Duration timeout) {
+      dependencyTimeout = Objects.requireNonNull(timeout, "timeout");
+      return this;
+    }
+
+    /**
+     * Sets how long a connected node may send no receipt before the producer tries another.
+     *
+     * @param timeout 3 s by default
+     * @return this builder
+     */
+    public Builder failoverTimeout(Duration timeout) {
+      failoverTimeout = Objects.requireNonNull(timeout, "timeout");
+      return this;
+    }
+
+    /**
+     * Limits the size of all messages without an outcome. They are kept outside the Java heap.
+     *
+     * @param sizeBytes 64 MiB by default
+     * @return this builder
+     */
+    public Builder windowBytes(long sizeBytes) {
+      windowBytes = sizeBytes;
+      return this;
+    }
+
+    /**
+     * Orders each message after everything that the client has read or had certified.
+     *
+     * @param isEnabled true by default
+     * @return this builder
+     */
+    public Builder attachObserved(boolean isEnabled) {
+      attachObserved = isEnabled;
+      return this;
+    }
+
+    /**
+     * Adds a verified certificate to each receipt.
+     *
+     * @param isEnabled false by default
+     * @return this builder
+     */
+    public Builder requestCertificates(boolean isEnabled) {
+      requestCertificates = isEnabled;
+      return this;
+    }
+
+    /**
+     * Sets the node to try first.
+     *
+     * @param node by default the last one that answered the client
+     * @return this builder
+     */
+    public Builder preferredNode(int node) {
+      preferredNode = node;
+      return this;
+    }
+
+    /**
+     * {@return a producer, which connects at its first publish}
+     *
+     * @throws InvalidInputException if an option is malformed or out of range
+     */
+    public Producer build() {
+      Encoder request =
+          new Encoder()
+              .writeNullable(name, Encoder::writeString)
+              .writeLong(firstSequence)
+              .writeNullable(timeout, Encoder::writeDuration)
+              .writeNullable(dependencyTimeout, Encoder::writeDuration)
+              .writeNullable(failoverTimeout, Encoder::writeDuration)
+              .writeNullable(windowBytes, Encoder::writeLong)
+              .writeNullable(attachObserved, Encoder::writeBoolean)
+              .writeBoolean(requestCertificates)
+              .writeNullable(preferredNode, Encoder::writeNodeId);
+      Decoder response = Decoder.open(Native.createProducer(client.handle, request.toBytes()));
+      Producer producer = new Producer(client, response, firstSequence);
+      producer.completionThread.start();
+      return client.registerChild(producer, producer::close);
+    }
+  }
+}
