@@ -5,6 +5,7 @@ use std::time::SystemTime;
 use crate::config::NodeConfig;
 use crate::error::Result;
 use crate::identity::Identity;
+use crate::memory::compute_memory_scale;
 use crate::peer::SocketOptions;
 
 /// Validates the files that `config` names, and returns the expiry of the node's TLS certificate.
@@ -16,6 +17,7 @@ pub fn check_node(config: &NodeConfig) -> Result<SystemTime> {
 pub(crate) fn check_config(config: &NodeConfig) -> Result<Identity> {
     let identity = Identity::load(config)?;
     config.storage.to_options(&identity.committee)?;
+    compute_memory_scale(config, identity.committee.size())?;
     if let Some(archive) = &config.archive {
         archive.build_store()?;
     }

@@ -51,6 +51,9 @@ pub struct NodeConfig {
     /// keeps it behind (`journal/decisions/catch-up-cost.md`).
     #[serde(default)]
     pub poll_idle_cores: bool,
+    /// Reduces the caches and queues until their sum fits. `None` keeps their defaults.
+    #[serde(default, with = "size_text")]
+    pub memory_limit: Option<ByteSize>,
     pub listen: ListenAddresses,
     pub tls: TlsFiles,
     #[serde(default)]

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use rivenhall_storage::{OsFileSystem, format_store, is_unformatted};
 
+use crate::check::check_config;
 use crate::config::NodeConfig;
 use crate::connection_limits::ConnectionLimits;
 use crate::error::{NodeError, Result};
@@ -23,7 +24,7 @@ pub(crate) async fn initialize_if_new(config: &NodeConfig) -> Result<()> {
         // It holds the directory's lock during the wait.
         let file_system = Arc::new(OsFileSystem::create(&config.storage.data_directory)?);
         let is_empty = is_unformatted(file_system.clone())?;
-        Ok((file_system, is_empty.then(|| Identity::load(&config)).transpose()?))
+        Ok((file_system, is_empty.then(|| check_config(&config)).transpose()?))
     });
     let (file_system, identity) =
         inspection.await.map_err(|_| NodeError::Panicked("bootstrap"))??;

@@ -14,6 +14,7 @@ mod check;
 mod client_certificates;
 mod config;
 mod connection_limits;
+mod cpu_quota;
 mod encryption_key;
 mod engine;
 mod error;
@@ -27,6 +28,7 @@ mod idle_polling;
 mod key_file;
 mod listener;
 mod log_limiter;
+mod memory;
 mod metrics;
 mod moderation;
 mod monitor;
@@ -49,9 +51,11 @@ pub use config::{
     ListenAddresses, NetworkConfig, NodeConfig, ProtocolConfig, StorageConfig, TlsFiles,
     parse_duration,
 };
+pub use cpu_quota::count_usable_cores;
 pub use error::NodeError;
 pub use foreground::{register_stop_signals, run_until_stopped};
 pub use key_file::load_signing_key;
+pub use memory::MemoryDemand;
 pub use moderation::moderate_wake_ups;
 pub use node::{Node, init_node};
 pub use peer::PeerInterceptor;

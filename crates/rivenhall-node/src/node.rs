@@ -25,6 +25,7 @@ use crate::http::serve_http;
 use crate::identity::Identity;
 use crate::idle_polling::start_idle_polling;
 use crate::listener::Ports;
+use crate::memory::compute_memory_scale;
 use crate::monitor::{Monitor, NodeContext};
 use crate::peer::{
     Endpoint, MemberVersions, PeerInterceptor, SocketOptions, TransportConfig, start_transport,
@@ -90,15 +91,17 @@ impl Node {
         // configuration reports the directory lock.
         let recovery = tokio::task::spawn_blocking(move || -> Result<_> {
             let identity = Identity::load(&config)?;
-            let options = config.storage.to_options(&identity.committee)?;
+            let memory_scale = compute_memory_scale(&config, identity.committee.size())?;
+            let options =
+                config.storage.to_options(&identity.committee)?.scale_caches(memory_scale);
             let file_system = Arc::new(OsFileSystem::create(&config.storage.data_directory)?);
             let committee =
                 identity.committee.find_admission(node).expect("it is a member").clone();
             let is_restored = config.storage.is_restored;
             prepare_store(file_system.clone(), &committee, node, rand::random(), is_restored)?;
-            Ok((identity, open_store(file_system, committee, node, options)?))
+            Ok((identity, memory_scale, open_store(file_system, committee, node, options)?))
         });
-        let (identity, (state, writer, store)) =
+        let (identity, memory_scale, (state, writer, store)) =
             recovery.await.map_err(|_| NodeError::Panicked("recovery"))??;
         let Identity { committee: file_committee, regions, signing_key, trust } = identity;
         let committee = store.committee().clone();
@@ -131,6 +134,7 @@ impl Node {
         let peer_inputs =
             start_transport(transport, ports.peer.clone(), store.clone(), &supervisor);
         let mut settings = protocol.to_settings(regions.clone());
+        settings.memory_scale = memory_scale;
         settings.has_archive = start_config.archive.is_some();
         settings.consumers = start_config.list_consumers();
         let mut replica = Replica::new(state, signing_key, settings, rand::random());
@@ -172,8 +176,13 @@ impl Node {
         {
             // Among the peers' tasks, a subscriber starves on a machine that is short of CPU.
             let _context = client_runtime.enter();
-            let server =
-                grpc::serve(client_listener, monitor.clone(), extra_runtimes, supervisor.clone());
+            let server = grpc::serve(
+                client_listener,
+                monitor.clone(),
+                extra_runtimes,
+                memory_scale,
+                supervisor.clone(),
+            );
             supervisor.spawn_service("gRPC", server);
         }
         supervisor.spawn_service(

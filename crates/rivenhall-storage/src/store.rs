@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use rivenhall_protocol::{
-    Batch, Committee, DurableState, LogIndex, NodeId, SharedCommittee, VerifiedBatch,
+    Batch, Committee, DurableState, LogIndex, MemoryScale, NodeId, SharedCommittee, VerifiedBatch,
 };
 
 use crate::archive::Archive;
@@ -67,6 +67,17 @@ pub struct StoreOptions {
 impl StoreOptions {
     /// Selects most of the space that other programs leave on the file system, and follows it.
     pub const VOLUME_BUDGET: u64 = u64::MAX;
+
+    pub fn scale_caches(self, scale: MemoryScale) -> Self {
+        let [batch_cache_bytes, index_cache_bytes] =
+            [self.batch_cache_bytes, self.index_cache_bytes].map(|it| scale.apply(it));
+        Self { batch_cache_bytes, index_cache_bytes, ..self }
+    }
+
+    /// Indexes and outlines each get `index_cache_bytes`, and look-up tables half of that.
+    pub fn sum_cache_bytes(&self) -> usize {
+        self.batch_cache_bytes + self.index_cache_bytes * 5 / 2
+    }
 }
 
 impl Default for StoreOptions {

@@ -74,10 +74,8 @@ fn main() -> ExitCode {
 
 fn count_worker_threads() -> Result<usize> {
     let Some(value) = std::env::var_os(WORKER_THREADS_VARIABLE) else {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        // That count rounds a CPU quota down, and one thread could not use a quota of 1.9.
-        let allowed_count = rustix::thread::sched_getaffinity(None)?.count() as usize;
-        return Ok((core_count / 2).clamp(2, MAX_WORKER_THREADS).min(allowed_count));
+        let core_count = rivenhall_node::count_usable_cores();
+        return Ok((core_count / 2).clamp(2, MAX_WORKER_THREADS).min(core_count));
     };
     let count: NonZeroU8 = value.to_string_lossy().trim().parse().with_context(|| {
         format!("{WORKER_THREADS_VARIABLE} is {value:?}; unset it, or use a number from 1 to 255")

@@ -15,7 +15,7 @@ use futures::{FutureExt, StreamExt};
 use h2::{Ping, PingPong, RecvStream};
 use parking_lot::Mutex;
 use rivenhall_api::{InputMonitor, MAX_HTTP2_FRAME_BYTES, STREAM_WINDOW_BYTES};
-use rivenhall_protocol::SharedCommittee;
+use rivenhall_protocol::{MemoryScale, SharedCommittee};
 use rustls::pki_types::CertificateDer;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -87,6 +87,7 @@ impl ConnectionServer {
         extra_runtimes: Vec<Handle>,
         supervisor: Supervisor,
         max_connections: usize,
+        memory_scale: MemoryScale,
         committee: SharedCommittee,
     ) -> Arc<Self> {
         let mut http2 = h2::server::Builder::new();
@@ -102,7 +103,7 @@ impl ConnectionServer {
             trust,
             http2,
             handler,
-            quotas: NodeQuotas::new(max_connections),
+            quotas: NodeQuotas::new(max_connections, memory_scale),
             scheduler,
             authentication_scheduler,
             committee,
@@ -342,8 +343,15 @@ mod tests {
         });
         let connector = Connector::load(layout.node_profile_path(node)).unwrap();
         let committee = connector.committee().clone();
-        let server =
-            ConnectionServer::new(trust, handler, Vec::new(), supervisor, max_count, committee);
+        let server = ConnectionServer::new(
+            trust,
+            handler,
+            Vec::new(),
+            supervisor,
+            max_count,
+            MemoryScale::default(),
+            committee,
+        );
         tokio::spawn(server.accept_clients(ClientListener::new(listener, None).unwrap()));
         let connect_and_call = async || {
             let mut client = connector.connect(&endpoint).await.unwrap();

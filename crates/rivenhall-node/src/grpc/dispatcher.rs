@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rivenhall_protocol::{ClientId, Cursor};
+use rivenhall_protocol::{ClientId, Cursor, MemoryScale};
 use rivenhall_storage::{DeliveredBatch, StoreReader, Subscription};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Interval, MissedTickBehavior, interval, sleep};
@@ -51,6 +51,7 @@ impl Dispatcher {
     pub(super) fn start(
         store: &StoreReader,
         deliveries: watch::Receiver<()>,
+        memory_scale: MemoryScale,
         supervisor: &Supervisor,
     ) -> Arc<Self> {
         let mut start_timer = interval(SCAN_START_INTERVAL);
@@ -59,7 +60,7 @@ impl Dispatcher {
             store: store.to_local().to_live(),
             deliveries,
             supervisor: supervisor.clone(),
-            matcher: Mutex::default(),
+            matcher: Matcher::new(memory_scale).into(),
             unreadable: Mutex::default(),
             start_timer: start_timer.into(),
             read_permits: Semaphore::new(MAX_DISK_READS),

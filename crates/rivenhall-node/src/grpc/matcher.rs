@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use rivenhall_protocol::{ClientId, Cursor, Delivery, LogIndex, MessageId};
+use rivenhall_protocol::{ClientId, Cursor, Delivery, LogIndex, MemoryScale, MessageId};
 use rivenhall_storage::{DeliveredBatch, StoredBatch, Subscription};
 use tokio::sync::Notify;
 
@@ -24,7 +24,7 @@ const MAX_SCAN_DISTANCE: u64 = 500_000;
 const MAX_SCAN_DISTANCE_BYTES: u64 = 128 << 20;
 
 /// Half of the store's default cache of the newest batches.
-const MAX_RETAINED_BYTES: usize = 64 << 20;
+pub(super) const MAX_RETAINED_BYTES: usize = 64 << 20;
 /// A header and the bookkeeping.
 const RETAINED_OVERHEAD_BYTES: usize = 4 << 10;
 
@@ -92,6 +92,7 @@ struct RetainedBatches {
     /// Oldest first, each with its size.
     queue: VecDeque<(Weak<MatchedBatch>, usize)>,
     size_bytes: usize,
+    memory_scale: MemoryScale,
 }
 
 impl MatchedBatch {
@@ -108,8 +109,9 @@ impl RetainedBatches {
         }
         self.queue.push_back((Arc::downgrade(batch), size_bytes));
         self.size_bytes += size_bytes;
-        while let Some((oldest, size_bytes)) =
-            self.queue.pop_front_if(|_| self.size_bytes > MAX_RETAINED_BYTES)
+        while let Some((oldest, size_bytes)) = self
+            .queue
+            .pop_front_if(|_| self.size_bytes > self.memory_scale.apply(MAX_RETAINED_BYTES))
         {
             self.size_bytes -= size_bytes;
             oldest.upgrade().inspect(|it| *it.body.lock() = None);
@@ -118,6 +120,11 @@ impl RetainedBatches {
 }
 
 impl Matcher {
+    pub(super) fn new(memory_scale: MemoryScale) -> Self {
+        let retained_batches = RetainedBatches { memory_scale, ..RetainedBatches::default() };
+        Self { retained_batches, ..Self::default() }
+    }
+
     /// Everything that `cursor` covers must be delivered. Also returns the scan, if it is a new one.
     /// Returns `None` if `client` has so many patterns that they would slow other clients' scans.
     pub(super) fn insert_entry(

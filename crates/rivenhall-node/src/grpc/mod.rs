@@ -47,6 +47,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use rivenhall_api::proto::broadcast_service_server::BroadcastServiceServer;
 use rivenhall_api::{MAX_REQUEST_BYTES, proto};
+use rivenhall_protocol::MemoryScale;
 use tokio::runtime::Handle;
 use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
@@ -59,6 +60,7 @@ pub(crate) use self::listener::ClientListener;
 use self::router::Router;
 use self::service::NodeService;
 pub(crate) use self::tls::ClientTls;
+use crate::cpu_quota::count_usable_cores;
 use crate::error::Result;
 use crate::monitor::{Monitor, NodeContext};
 use crate::supervisor::Supervisor;
@@ -72,9 +74,14 @@ const MAX_EXTRA_THREADS: usize = 3;
 
 /// The threads to which `balancer` can move connections. They leave cores to the peers' tasks.
 pub(crate) fn spawn_extra_runtimes(supervisor: &Supervisor) -> Result<Vec<Handle>> {
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let thread_count = (core_count / 2).clamp(1, MAX_EXTRA_THREADS);
+    let thread_count = (count_usable_cores() / 2).clamp(1, MAX_EXTRA_THREADS);
     (0..thread_count).map(|_| supervisor.spawn_runtime("grpc")).collect()
+}
+
+/// The sum of the limits on the bytes of all clients' requests and responses.
+pub(crate) fn sum_memory_bytes(scale: MemoryScale) -> usize {
+    quota::compute_byte_limits(scale).iter().sum::<usize>()
+        + scale.apply(matcher::MAX_RETAINED_BYTES)
 }
 
 /// Serves clients until the node stops. Open calls are then aborted, since subscriptions never end
@@ -83,11 +90,13 @@ pub(crate) async fn serve(
     listener: ClientListener,
     monitor: Arc<Monitor>,
     extra_runtimes: Vec<Handle>,
+    memory_scale: MemoryScale,
     supervisor: Supervisor,
 ) {
     let NodeContext { committee, node, engine, store, trust, .. } = monitor.context.clone();
     let health = HealthServer::new(HealthService(engine.watch_ready()));
-    let dispatcher = Dispatcher::start(&store, engine.watch_deliveries(), &supervisor);
+    let dispatcher =
+        Dispatcher::start(&store, engine.watch_deliveries(), memory_scale, &supervisor);
     let service = NodeService {
         admission: Admission::new(engine.watch_ready()),
         committee,
@@ -109,6 +118,7 @@ pub(crate) async fn serve(
         extra_runtimes,
         supervisor,
         max_connections,
+        memory_scale,
         committee,
     );
     server.accept_clients(listener).await;

@@ -24,7 +24,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use rivenhall_protocol::ClientId;
+use rivenhall_api::MAX_REQUEST_BYTES;
+use rivenhall_protocol::{ClientId, MemoryScale};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::filter_budget::FilterBudget;
@@ -57,6 +58,14 @@ const MAX_LOG_READS: usize = 12;
 
 /// The same for the archive, whose reads can take minutes and therefore hold nothing else.
 const MAX_ARCHIVE_READS: usize = 24;
+
+/// The unread, unresolved, stalled and active bytes. A call's third of the first three fits any
+/// request or response; a larger response takes a whole share of the last.
+pub(super) fn compute_byte_limits(scale: MemoryScale) -> [usize; 4] {
+    let [unread, unresolved, stalled] = [MAX_UNREAD_BYTES, MAX_UNRESOLVED_BYTES, MAX_STALLED_BYTES]
+        .map(|size_bytes| scale.apply(size_bytes).max(3 * MAX_REQUEST_BYTES));
+    [unread, unresolved, stalled, scale.apply(MAX_ACTIVE_BYTES)]
+}
 
 /// A quota as the node, a client or a call sees it.
 #[derive(Clone)]
@@ -195,18 +204,12 @@ impl ClientQuotas {
 }
 
 impl NodeQuotas {
-    pub(super) fn new(max_connections: usize) -> Self {
+    pub(super) fn new(max_connections: usize, scale: MemoryScale) -> Self {
+        let [unread, unresolved, stalled, active] = compute_byte_limits(scale);
         Self {
-            accounts: [
-                max_connections,
-                MAX_CALLS,
-                MAX_SESSIONS,
-                MAX_UNREAD_BYTES,
-                MAX_UNRESOLVED_BYTES,
-                MAX_STALLED_BYTES,
-            ]
-            .map(Account::new),
-            pools: [MAX_ACTIVE_BYTES, MAX_LOG_READS, MAX_ARCHIVE_READS].map(Pool::new),
+            accounts: [max_connections, MAX_CALLS, MAX_SESSIONS, unread, unresolved, stalled]
+                .map(Account::new),
+            pools: [active, MAX_LOG_READS, MAX_ARCHIVE_READS].map(Pool::new),
             name_hasher: RandomState::new(),
             clients: Mutex::default(),
         }
@@ -269,7 +272,7 @@ mod tests {
 
     #[test]
     fn clients_that_leak_connections_leave_some_for_others() {
-        let quotas = NodeQuotas::new(4096);
+        let quotas = NodeQuotas::new(4096, MemoryScale::default());
         let charges = ["a", "b", "c", "d", "e", "f"].map(|name| {
             let client = quotas.get_client(name);
             Vec::from_iter(std::iter::from_fn(|| client.try_charge_connection()))
@@ -279,7 +282,7 @@ mod tests {
 
     #[tokio::test]
     async fn subscriptions_take_nothing_of_the_share_of_their_clients_other_calls() {
-        let client = NodeQuotas::new(1).get_client("application");
+        let client = NodeQuotas::new(1, MemoryScale::default()).get_client("application");
         let mut permits = Vec::new();
         for share in [&client.subscription_share, &client.other_share] {
             for pool in [&share.active_bytes, &share.log_reads] {

@@ -326,6 +326,7 @@ pub(super) fn create_node_config(
         consumers: Default::default(),
         discard_unread_messages: false,
         poll_idle_cores: false,
+        memory_limit: None,
         grpc_socket: None,
         listen: plan.listen,
         tls: get_credential_paths("node"),

@@ -67,6 +67,16 @@ fn units_are_case_insensitive() {
 }
 
 #[tokio::test]
+async fn memory_limit_below_the_minimum_is_refused_with_that_minimum() {
+    let cluster = generate_four_firms();
+    let mut config = cluster.load_config(0);
+    config.memory_limit = Some(bytesize::ByteSize::mib(256));
+    let expected = ["memory_limit", "at least 499MiB with 4 nodes"];
+    assert_contains_all(&rivenhall_node::check_node(&config).unwrap_err().to_string(), &expected);
+    assert_contains_all(&get_start_error(config).await, &expected);
+}
+
+#[tokio::test]
 async fn disk_budget_has_no_fixed_default() {
     let cluster = generate_four_firms();
     let config = load_edited_config(&cluster, "disk_budget = \"20GiB\"", "").unwrap();

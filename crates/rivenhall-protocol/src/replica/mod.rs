@@ -11,6 +11,7 @@ mod dissemination;
 mod epochs;
 mod freshness;
 mod key_exchange;
+pub(crate) mod memory_scale;
 mod outbox;
 mod peers;
 mod probes;
@@ -145,9 +146,9 @@ impl Replica {
             max_protocol_version: settings.max_protocol_version,
             expiry_clock: ExpiryClock::new(settings.unnamed_producer_lifetime),
             snapshots: Snapshots::new(settings.is_rejoining, committee),
-            outbox: Outbox::new(&state),
+            outbox: Outbox::new(&state, settings.memory_scale),
             peers: Peers::new(topology.clone(), committee),
-            intake: Intake::new(committee),
+            intake: Intake::new(committee, settings.memory_scale),
             batcher: Batcher::new(settings.max_queued_bytes, topology.has_relays()),
             tally: Tally::new(committee),
             postponement: Postponement::default(),
@@ -499,7 +500,7 @@ impl Replica {
                 skips.into_iter().for_each(|skip| _ = outbox.append_record(&mut self.state, skip));
                 self.declare_consumers(self.state.consumers().keys().cloned().collect());
                 // Its buffers may hold skipped heights, which nothing would remove.
-                self.intake = Intake::new(self.state.committee());
+                self.intake = Intake::new(self.state.committee(), self.outbox.memory_scale);
                 self.disseminator.activate();
             }
             Answer::FindHeader { requester, is_delivered } => {

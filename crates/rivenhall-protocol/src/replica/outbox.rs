@@ -10,6 +10,7 @@ use std::sync::Arc;
 use super::broadcast::confirmation::Confirmations;
 use super::broadcast::delivery::WorkList;
 use super::broadcast::unsynced_deliveries::UnsyncedDeliveries;
+use super::memory_scale::MemoryScale;
 use super::retention::space::DiskSpace;
 use crate::state::record::Record;
 use crate::state::{DurableState, RecoveryRecord};
@@ -32,6 +33,7 @@ const MAX_HELD_OUTPUTS: usize = 8192;
 /// B11: both limits are this many times as high while only subscribers need this node's input. At
 /// 100 MB/s, they then continue through 2.7 s without a commit.
 const OVERTAKEN_FACTOR: usize = 8;
+pub(super) const OVERTAKEN_EXTRA_BYTES: usize = MAX_UNSYNCED_BYTES * (OVERTAKEN_FACTOR - 1);
 
 /// B12 gains one sync, and a power loss of all nodes then costs each of them `n` openings of `q` acks. At
 /// 1,000 nodes that is 667,000 signatures, and a batch waits 300 ms for its interval anyway.
@@ -66,6 +68,7 @@ pub(super) struct Outbox {
     /// The size of each record above `durable_index`, and their sum.
     unsynced_sizes: VecDeque<usize>,
     unsynced_bytes: usize,
+    pub(super) memory_scale: MemoryScale,
     pub(super) counters: Counters,
     pub(super) space: DiskSpace,
     pub(super) work_list: WorkList,
@@ -74,8 +77,9 @@ pub(super) struct Outbox {
 }
 
 impl Outbox {
-    pub(super) fn new(state: &DurableState) -> Self {
+    pub(super) fn new(state: &DurableState, memory_scale: MemoryScale) -> Self {
         Self {
+            memory_scale,
             records: VecDeque::new(),
             outputs: VecDeque::new(),
             immediate_outputs: VecDeque::new(),
@@ -220,7 +224,11 @@ impl Outbox {
     }
 
     fn get_limit_factor(&self) -> usize {
-        if self.unsynced_deliveries.is_overtaken(self.durable_index) { OVERTAKEN_FACTOR } else { 1 }
+        if self.unsynced_deliveries.is_overtaken(self.durable_index) {
+            1 + self.memory_scale.apply(OVERTAKEN_FACTOR - 1)
+        } else {
+            1
+        }
     }
 
     pub(super) fn unsynced_bytes(&self) -> usize {

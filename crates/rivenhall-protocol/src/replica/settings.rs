@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crate::membership::committee::Committee;
+use crate::replica::memory_scale::MemoryScale;
 use crate::types::consumer::ConsumerName;
 
 /// A node's own tuning, which need not match its peers'.
@@ -19,6 +20,7 @@ pub struct Settings {
     pub is_rejoining: bool,
     /// Publishes are refused while this many bytes wait for a batch.
     pub max_queued_bytes: usize,
+    pub memory_scale: MemoryScale,
     /// C2: the committee's total rate below which no lag slows any chain.
     pub guaranteed_bytes_per_second: u64,
     /// Nothing is released until all of these have committed it.
@@ -41,6 +43,7 @@ impl Default for Settings {
             is_rejoining: false,
             // The queue's limit is above the node's quota for clients, which refuses them fairly.
             max_queued_bytes: 128 << 20,
+            memory_scale: MemoryScale::default(),
             // 66,000 messages of 2 KiB: a third above the reference load.
             guaranteed_bytes_per_second: 150 << 20,
             consumers: BTreeSet::new(),

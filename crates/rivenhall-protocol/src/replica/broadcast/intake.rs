@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use super::lineage::Lineage;
 use crate::membership::committee::Committee;
+use crate::replica::memory_scale::{MemoryScale, REORDER_BUDGET_BYTES, REORDER_RESERVE_BYTES};
 use crate::replica::outbox::Outbox;
 use crate::replica::peers::Peers;
 use crate::state::record::Record;
@@ -19,13 +20,7 @@ use crate::types::opening::Opening;
 use crate::types::output::{Outgoing, Output};
 use crate::wire::PeerMessage;
 
-/// Shared equally by the senders (R4). A share has to hold what one sender sends while the gap
-/// below is fetched from a near peer: at 64 nodes, 100 ms of a sender with 20 MB/s.
-const REORDER_BUDGET_BYTES: usize = 128 << 20;
-/// For whichever senders exceed their shares. Half of it holds the other stripes of 100 MB/s while
-/// a relay is replaced (R6). The rest takes what is on its way when this node unsubscribes.
-const REORDER_RESERVE_BYTES: usize = 96 << 20;
-/// Limits both in a small committee, where a node that lags under overload fills them completely.
+/// Limits a share and the reserve in a small committee, where a node that lags under overload fills them completely.
 const MAX_REORDER_BYTES_PER_NODE: usize = 8 << 20;
 
 /// One sender's batches that wait for their parents, or for space in the chain.
@@ -59,23 +54,26 @@ impl ReorderBuffer {
 pub(crate) struct Intake {
     buffers: Vec<ReorderBuffer>,
     max_buffer_bytes: usize,
+    memory_scale: MemoryScale,
     lineages: Vec<Lineage>,
 }
 
 impl Intake {
-    pub(crate) fn new(committee: &Committee) -> Self {
-        let share_bytes = (REORDER_BUDGET_BYTES / committee.size()).min(MAX_REORDER_BYTES_PER_NODE);
+    pub(crate) fn new(committee: &Committee, memory_scale: MemoryScale) -> Self {
+        let share_bytes = (memory_scale.apply(REORDER_BUDGET_BYTES) / committee.size())
+            .min(MAX_REORDER_BYTES_PER_NODE);
         Self {
             buffers: vec![ReorderBuffer::default(); committee.size()],
             lineages: vec![Lineage::default(); committee.size()],
             max_buffer_bytes: share_bytes.max(committee.limits().max_batch_bytes),
+            memory_scale,
         }
     }
 
     pub(crate) fn handle_committee(&mut self, committee: &Committee) {
         self.buffers.resize_with(committee.size(), ReorderBuffer::default);
         self.lineages.resize_with(committee.size(), Lineage::default);
-        self.max_buffer_bytes = Self::new(committee).max_buffer_bytes;
+        self.max_buffer_bytes = Self::new(committee, self.memory_scale).max_buffer_bytes;
     }
 
     pub(crate) fn lineages(&self) -> &[Lineage] {
@@ -129,7 +127,9 @@ impl Intake {
     }
 
     fn get_reserve_bytes(&self) -> usize {
-        REORDER_RESERVE_BYTES.min(self.buffers.len() * MAX_REORDER_BYTES_PER_NODE)
+        self.memory_scale
+            .apply(REORDER_RESERVE_BYTES)
+            .min(self.buffers.len() * MAX_REORDER_BYTES_PER_NODE)
     }
 
     /// Buffers a batch from a peer, unless it is old, abandoned or far ahead.

@@ -14,6 +14,7 @@ use self::restoration::Restoration;
 use self::stream::Stream;
 use super::backlog::Backlog;
 use super::scheduler::Scheduler;
+use crate::replica::memory_scale::RANGE_WINDOW_BYTES;
 use crate::replica::outbox::Outbox;
 use crate::replica::view::View;
 use crate::state::DurableState;
@@ -22,9 +23,7 @@ use crate::types::ids::NodeId;
 use crate::types::range::{RangeId, RangeResponse, RebuildOutcome};
 use crate::wire::PeerMessage;
 
-/// R4: the ranges that may be in flight or in memory. At 64 nodes, 48 are not yet in use.
-const MAX_WINDOW_BYTES: usize = 224 << 20;
-/// The records that wait for a slow disk take their bytes beyond this from that window.
+/// The records that wait for a slow disk take their bytes beyond this from [`RANGE_WINDOW_BYTES`].
 const FREE_UNSYNCED_BYTES: usize = 128 << 20;
 const MAX_PREFETCH_COUNT: usize = 48;
 /// Per chain. A batch that is stored long before its delivery leaves the cache, and maintenance has
@@ -125,12 +124,13 @@ impl RangeFetcher {
             stream.advance(scheduler, view, outbox);
         }
         self.is_window_exceeded =
-            self.count_free_slots(view.state) < -(MAX_CHAIN_DOWNLOADS as isize);
+            self.count_free_slots(view.state, outbox) < -(MAX_CHAIN_DOWNLOADS as isize);
     }
 
     /// Negative if the window is exceeded.
-    fn count_free_slots(&self, state: &DurableState) -> isize {
-        let window_count = (MAX_WINDOW_BYTES / state.committee().max_limits().range_bytes)
+    fn count_free_slots(&self, state: &DurableState, outbox: &Outbox) -> isize {
+        let window_bytes = outbox.memory_scale.apply(RANGE_WINDOW_BYTES);
+        let window_count = (window_bytes / state.committee().max_limits().range_bytes)
             .min(self.streams.len() + MAX_PREFETCH_COUNT);
         // R3: a stream that rests on unproven claims has one download, outside the window.
         let streams = self.streams.values().filter(|stream| stream.is_proven);
@@ -139,9 +139,10 @@ impl RangeFetcher {
 
     /// The stream whose next range is causally first, among those that the window admits.
     fn find_next_stream(&mut self, view: View, outbox: &Outbox) -> Option<&mut Stream> {
-        let unsynced_count = outbox.unsynced_bytes().saturating_sub(FREE_UNSYNCED_BYTES)
+        let free_bytes = outbox.memory_scale.apply(FREE_UNSYNCED_BYTES);
+        let unsynced_count = outbox.unsynced_bytes().saturating_sub(free_bytes)
             / view.state.committee().max_limits().range_bytes;
-        let has_capacity = self.count_free_slots(view.state) > unsynced_count as isize;
+        let has_capacity = self.count_free_slots(view.state, outbox) > unsynced_count as isize;
         // Ranges that wait for their dependencies must not keep those from being requested.
         let is_exempt =
             |it: &Stream| it.downloads.is_empty() && (it.is_exhausted(view) || !it.is_proven);
