@@ -160,6 +160,10 @@ async fn equivocation_is_exported_and_an_orphaned_cursor_entry_is_removed() {
     let scenario = r#"
         start_nodes 0 1 2
         wait_for_status 3 '^Unreachable: +-'
+        printf '[limits]\nmax_payload_bytes = 65536\n' > limits.toml
+        rivenhall committee propose --profile $PROFILE --limits limits.toml --output proposal.toml
+        approve firm-0 firm-1
+        wait_for_status 3 '^Epoch: +1$'
         seq 2 | publish_lines
         rivenhall publish --profile node-3/client.toml --subject test cursor &> /dev/null &
         wait_for_status 0 '^Equivocated: +node 3 of firm-1$'
@@ -170,7 +174,8 @@ async fn equivocation_is_exported_and_an_orphaned_cursor_entry_is_removed() {
         CURSOR=$(run_block_3)
         rivenhall subscribe --profile $PROFILE --cursor $CURSOR --idle-timeout 300ms"#;
     let expected = ["valid: node 3 signed two", "to 3:1000000 are orphaned", r#""payload":"2""#];
-    run_section(&workspace, "Compromised node", scenario, &expected).await;
+    let scenario = format!("{GOVERNANCE_FUNCTIONS}{scenario}");
+    run_section(&workspace, "Compromised node", &scenario, &expected).await;
 }
 
 #[tokio::test]
