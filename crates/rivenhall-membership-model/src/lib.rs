@@ -6,6 +6,7 @@ mod check;
 mod committee;
 mod handovers;
 mod joining;
+mod openings;
 mod reports;
 mod retirement;
 mod seals;
@@ -27,6 +28,7 @@ pub fn list_checks() -> impl Iterator<Item = Check> {
         tokens::list_checks(),
         joining::list_checks(),
         retirement::list_checks(),
+        openings::list_checks(),
     ];
     models.into_iter().flatten()
 }

@@ -295,7 +295,7 @@ impl Replica {
             PeerMessage::Batch(batch)
                 if state.has_every_batch(batch.header().sender)
                     && !batch.header().is_handover() => {}
-            PeerMessage::Batch(batch) if state.is_opening_revoked(&batch) => {}
+            PeerMessage::Batch(batch) if state.is_opening_revoked(batch.header()) => {}
             PeerMessage::Batch(batch) => {
                 self.recovery.handle_batch(&batch);
                 self.batcher.handle_peer_batch(now, &batch, state);

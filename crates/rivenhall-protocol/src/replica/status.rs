@@ -159,8 +159,10 @@ impl<'a> StatusView<'a> {
             .chain(quota);
         let shards = retention.report.is_missing_shards.then_some(Warning::MissingShards);
         let outlines = retention.report.is_missing_outlines.then_some(Warning::MissingOutlines);
+        // M8: an entry or a recovery in progress clears them.
+        let unreported_chains = state.unreported_chains().iter().filter(|_| !state.is_covering());
         (snapshots.list_warnings().chain(shards).chain(outlines))
-            .chain(state.unreported_chains().iter().copied().map(Warning::UnreportedChain))
+            .chain(unreported_chains.copied().map(Warning::UnreportedChain))
             .chain(recovery.list_warnings())
             .chain(limits.map(Warning::Limit))
             .chain(retention.shares.usage.list_exceeding_firms().map(Warning::ShareExceeded))

@@ -213,6 +213,7 @@ impl DurableState {
             GovernanceRecord::Entry { uncovered_forks } => {
                 self.epochs.entered_epoch += 1;
                 self.epochs.uncovered_forks.extend(uncovered_forks);
+                self.recovery.unreported_chains.clear();
             }
         }
     }

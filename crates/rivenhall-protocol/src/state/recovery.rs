@@ -19,12 +19,12 @@ pub enum RecoveryRecord {
     Announcement(SignedAnnouncement),
     /// S4: the acked tips of a recovering node, which signs no ack.
     Adoption(Vec<Tip>),
-    /// B4: an opening batch supersedes the stored batches of `chain` above `height`.
+    /// B4, M8: drops the stored batches of `chain` above `height`.
     Truncation { chain: NodeId, height: Height },
     /// S4: this node has covered the reports of a quorum.
     Completion,
-    /// S4: the chains on which this node has not covered the superseded tips of a quorum.
-    /// Only the first release ended a recovery with any; a later recovery clears them.
+    /// The chains on which this node's tip may omit one of its votes, until its next recovery or entry (M6).
+    /// It has dropped an opening there (M8), or the first release has left a recovery unfinished (S4).
     Unreported(BTreeSet<NodeId>),
     /// An earlier release has skipped `count` conflicts (D3) of the firm of `chain`.
     Conflicts { chain: NodeId, count: u64 },
@@ -53,7 +53,7 @@ pub(super) struct RecoveryState {
     peer_acks: BTreeMap<NodeId, Signed<AckStatement>>,
     /// S5: the acked tips at the end of the last recovery, indexed by chain.
     adopted_tips: Vec<Tip>,
-    unreported_chains: BTreeSet<NodeId>,
+    pub(super) unreported_chains: BTreeSet<NodeId>,
     /// Only in a checkpoint up to data format 2.
     pub(super) was_own_chain_closed: bool,
     /// O7: the forks that this node has learned of since its last recovery, so that its tips there
@@ -141,7 +141,7 @@ impl DurableState {
         self.recovery.is_recovering
     }
 
-    /// S4: the chains on which this node's recovery is unfinished.
+    /// See [`RecoveryRecord::Unreported`].
     pub fn unreported_chains(&self) -> &BTreeSet<NodeId> {
         &self.recovery.unreported_chains
     }

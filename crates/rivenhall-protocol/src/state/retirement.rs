@@ -1,9 +1,8 @@
 //! M8: when this node can do without the keys of earlier epochs, and which of their statements it then refuses.
 
 use super::DurableState;
-use crate::types::batch::VerifiedBatch;
 use crate::types::header::{Evidence, Header};
-use crate::types::ids::NodeId;
+use crate::types::ids::{Height, NodeId};
 use crate::types::incarnation::SignedAnnouncement;
 
 impl DurableState {
@@ -32,10 +31,9 @@ impl DurableState {
         let is_covered = chain.evidence.is_none()
             && (acked_tip == chain.delivered_tip()
                 || next.is_some_and(|it| is_current(&it.header)));
-        // An opening may carry the reports of an earlier epoch than its own. A stored one may be acked later.
+        // A stored opening may be acked later.
         (is_covered || chain.delivered_header().is_some_and(is_current))
-            && acked_tip.incarnation == chain.delivered_tip().incarnation
-            && chain.pending_openings().next().is_none()
+            && chain.pending_openings().all(|it| is_current(&it.header))
     }
 
     /// The keys of earlier epochs are revoked. That starts with the approval, so a voter that has said
@@ -81,14 +79,18 @@ impl DurableState {
         self.committee.node_ids().find(|&chain| is_decided && self.has_revoked_statement(chain))
     }
 
-    /// Whether `batch` is an opening that rests on keys which may have leaked, and no certificate confirms it.
-    pub(crate) fn is_opening_revoked(&self, batch: &VerifiedBatch) -> bool {
-        let header = batch.header();
-        batch.opening.as_ref().is_some_and(|opening| {
-            let epoch = self.get_first_trusted_epoch();
-            let has_retired_reports = opening.acks.iter().any(|ack| ack.statement.epoch < epoch);
-            (has_retired_reports || self.is_revoked(header.signer(), header.sender))
-                && !self.get_chain(header.sender).is_certified(header)
-        })
+    /// Whether `header` is an opening that rests on keys which may have leaked, and no certificate confirms it.
+    pub(crate) fn is_opening_revoked(&self, header: &Header) -> bool {
+        header.is_opening()
+            && header.epoch < self.get_first_trusted_epoch()
+            && !self.get_chain(header.sender).is_certified(header)
+    }
+
+    /// The height of the first stored, uncertified opening of a retired epoch on `chain`.
+    pub(crate) fn find_retired_opening(&self, chain: NodeId) -> Option<Height> {
+        let chain = self.get_chain(chain);
+        let headers = chain.pending_openings().map(|it| &it.header);
+        let retired = headers.filter(|it| self.committee.is_retired(it.epoch));
+        retired.map(|it| it.height).filter(|&height| height > chain.certified_height()).min()
     }
 }

@@ -71,9 +71,8 @@ impl Opening {
             check(!opening.acks.iter().any(is_accused), "the accused node counts twice")?;
             evidence.verify(committee)?;
         }
-        // M6: the reports may be of an earlier epoch than the header.
-        let committee =
-            committee.resolve_epoch(opening.acks.first().map_or(0, |ack| ack.statement.epoch))?;
+        // M8: the header alone then shows whether the reports are retired.
+        let committee = committee.resolve_epoch(header.epoch)?;
         let has_accused_voter =
             opening.evidence.as_ref().is_some_and(|it| committee.is_voter(it.signer()));
         let ack_count = committee.quorum() - usize::from(has_accused_voter);

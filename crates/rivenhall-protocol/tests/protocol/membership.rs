@@ -67,7 +67,7 @@ fn list_awaited_nodes(node: &Node) -> Vec<u16> {
 }
 
 /// Adds the next node to `firm`, and starts it on an empty disk.
-fn join_cluster(cluster: &mut Cluster, firm: u16, absent: &[usize]) {
+pub(crate) fn join_cluster(cluster: &mut Cluster, firm: u16, absent: &[usize]) {
     let id = cluster.nodes.len() as u16;
     apply_change(cluster, add_learner(id, firm, cluster.nodes[0].committee()), absent);
     start_learner(cluster, absent);

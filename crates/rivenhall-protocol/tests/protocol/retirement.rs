@@ -2,7 +2,7 @@
 
 use crate::harness::*;
 use crate::membership::{
-    add_learner, apply_change, change_roles, publish_number, run_among, seal_chain,
+    add_learner, apply_change, change_roles, join_cluster, publish_number, run_among, seal_chain,
     submit_with_absent,
 };
 
@@ -197,9 +197,9 @@ fn m8_replayed_certificates_cause_requests_at_a_limited_rate_and_displace_no_oth
 fn m8_opening_with_retired_reports_drops_no_acked_batch_unless_it_is_certified() {
     let genesis = create_governed_fixture(4, 1);
     let latest = genesis.decide_change(change_window(64)).1.decide_change(retire_epochs()).1;
-    let chain = latest.create_chain(1, 2, "a");
-    let opening =
-        latest.sign_opening(&genesis.create_handover(1, 1, &chain[0], &[1, 2, 3]), &chain[0]);
+    let first = genesis.create_chain(1, 1, "a").remove(0);
+    let chain = [first.clone(), latest.draft_child(&first).sign()];
+    let opening = genesis.take_over(1, 1, &first);
     let mut node = Node::new(&latest, 0);
     node.receive_batches(chain.iter().chain([&opening]));
     assert_eq!(node.get_acked_tip(1), chain[1].header.tip());
@@ -288,15 +288,15 @@ fn m8_voter_is_not_ready_while_an_earlier_epoch_may_have_certified_more() {
     assert_eq!(list_blockers(&|node| node.receive_batches(&old)), 1);
     assert_eq!(list_blockers(&|node| node.receive_frame(2, &evidence)), 1);
     let open_chain = |node: &mut Node| {
-        node.receive_batches([
-            &new[0],
-            &latest.sign_opening(&genesis.create_handover(1, 1, &new[0], &[1, 2, 3]), &new[0]),
-        ]);
+        node.receive_certified_batches(&old);
+        node.receive_batches([&genesis.take_over(1, 1, &old[0])]);
     };
     assert_eq!(list_blockers(&open_chain), 1);
+    let current_opening = latest.take_over(1, 1, &new[0]);
+    assert_eq!(list_blockers(&|node| node.receive_batches([&new[0], &current_opening])), 0);
     // The node would ack these once it has delivered the dependency.
-    let parent = latest.draft_first(1).set_dependency(2, 1).sign();
-    let opening = latest.sign_opening(&genesis.create_handover(1, 1, &parent, &[1, 2, 3]), &parent);
+    let parent = genesis.draft_first(1).set_dependency(2, 1).sign();
+    let opening = genesis.take_over(1, 1, &parent);
     assert_eq!(list_blockers(&|node| node.receive_batches([&parent, &opening])), 1);
 }
 
@@ -304,8 +304,8 @@ fn m8_voter_is_not_ready_while_an_earlier_epoch_may_have_certified_more() {
 fn m8_opening_that_was_buffered_before_the_approval_is_not_stored() {
     let genesis = create_governed_fixture(4, 1);
     let (_, latest) = genesis.decide_change(change_window(64));
-    let parent = latest.draft_first(1).sign();
-    let opening = latest.sign_opening(&genesis.create_handover(1, 1, &parent, &[1, 2, 3]), &parent);
+    let parent = genesis.draft_first(1).sign();
+    let opening = genesis.take_over(1, 1, &parent);
     let mut node = Node::new(&latest, 0);
     node.receive_batches([&opening]);
     let proposal = Proposal::new(&latest.committee, 0, Some(retire_epochs()));
@@ -408,6 +408,14 @@ fn m8_opening_that_reaches_one_ready_voter_blocks_no_entry() {
     assert_eq!(cluster.list_sequences(0)[..LIAR], [1; 3]);
 }
 
+/// Applies another change and then a retirement, both without node 3.
+fn retire_without_last_voter(cluster: &mut Cluster) {
+    apply_change(cluster, change_window(64), &[3]);
+    submit_with_absent(cluster, retire_epochs(), &[3]).unwrap();
+    run_among(cluster, &[3]);
+    assert_eq!(cluster.list_epochs()[..4], [2, 2, 2, 0]);
+}
+
 /// Node 3 logs an opening (B12) that no peer gets, and is then absent during a retirement.
 fn create_cluster_with_unsent_opening() -> Cluster {
     let mut cluster = start_current_cluster(&create_governed_fixture(4, 1));
@@ -418,26 +426,26 @@ fn create_cluster_with_unsent_opening() -> Cluster {
     });
     let heights = cluster.nodes.iter().map(|node| node.get_member(3).stored_height.0);
     assert_eq!(Vec::from_iter(heights), [1, 1, 1, 2]);
-    apply_change(&mut cluster, change_window(64), &[3]);
-    submit_with_absent(&mut cluster, retire_epochs(), &[3]).unwrap();
-    run_among(&mut cluster, &[3]);
-    assert_eq!(cluster.list_epochs(), [2, 2, 2, 0]);
-    cluster.nodes[3].restart_replica(Restart::Replay);
-    cluster.run_for(20 * SECOND);
+    retire_without_last_voter(&mut cluster);
     cluster
 }
 
 fn assert_absent_voter_publishes(cluster: &mut Cluster) {
+    cluster.run_for(20 * SECOND);
     cluster.nodes[3].submit_numbers(2, 2..=2, "b");
     cluster.run_for(5 * SECOND);
     assert_eq!(cluster.list_sequences(3), [2; 4], "the chain stays closed");
 }
 
-/// An open bug: `journal/bugs/retired_opening_blocks_voter.md`.
 #[test]
-#[should_panic(expected = "the chain stays closed")]
 fn m8_absent_voter_with_a_retired_opening_publishes() {
-    assert_absent_voter_publishes(&mut create_cluster_with_unsent_opening());
+    for is_restarted in [true, false] {
+        let mut cluster = create_cluster_with_unsent_opening();
+        if is_restarted {
+            cluster.nodes[3].restart_replica(Restart::Replay);
+        }
+        assert_absent_voter_publishes(&mut cluster);
+    }
 }
 
 #[test]
@@ -446,6 +454,134 @@ fn m8_absent_voter_with_a_retired_opening_publishes_after_a_recovery() {
     cluster.nodes[3].has_scripted_checks = false;
     cluster.nodes[3].restore_disk(usize::MAX, true);
     (0..3).for_each(|index| cluster.nodes[index].replica.handle_connected(NodeId(3)));
-    cluster.run_for(20 * SECOND);
     assert_absent_voter_publishes(&mut cluster);
+}
+
+#[test]
+fn m8_learner_with_a_retired_opening_blocks_no_entry_after_its_promotion() {
+    const LIAR: usize = 3;
+    let genesis = create_governed_fixture(4, 1);
+    let mut cluster = start_current_cluster(&genesis);
+    let parent = genesis.create_chain(3, 1, "a").remove(0);
+    for node in &mut cluster.nodes[..LIAR] {
+        node.receive_certified_batches(std::slice::from_ref(&parent));
+    }
+    join_cluster(&mut cluster, 4, &[LIAR]);
+    submit_with_absent(&mut cluster, retire_epochs(), &[3]).unwrap();
+    let opening = genesis.open_incarnation(1, &parent);
+    cluster.nodes[4].receive_batches([&opening]);
+    assert_eq!(cluster.nodes[4].get_acked_tip(LIAR), opening.header.tip());
+    run_among(&mut cluster, &[LIAR]);
+    apply_change(&mut cluster, change_roles(&[4], &[]), &[LIAR]);
+    // Every quorum of final acks includes that of node 4.
+    apply_change(&mut cluster, change_window(64), &[LIAR]);
+}
+
+/// Node 0 has acked a handover of chain 2 in epoch 0.
+struct RetiredHandover {
+    genesis: Fixture,
+    node: Node,
+    parent: Batch,
+    handover: Batch,
+    /// The second one retires epoch 0.
+    successions: [PeerMessage; 2],
+}
+
+impl RetiredHandover {
+    fn new() -> Self {
+        let genesis = create_governed_fixture(4, 2);
+        let (change, changed) = genesis.decide_change(change_window(64));
+        let successions = [change, changed.decide_change(retire_epochs()).0];
+        let parent = genesis.create_chain(2, 1, "a").remove(0);
+        let handover = genesis.take_over(3, 1, &parent);
+        let mut node = Node::new(&genesis, 0);
+        node.receive_batches([&parent, &handover]);
+        assert_eq!(node.get_acked_tip(2), handover.header.tip());
+        Self { genesis, node, parent, handover, successions }
+    }
+
+    fn receive_succession(&mut self, index: usize) {
+        self.node.receive_frame(1, &self.successions[index]);
+        self.node.run_for(100 * MILLISECOND);
+    }
+
+    /// Returns the epoch that the node is then in.
+    fn receive_final_ack(&mut self, signer: u16) -> u64 {
+        let ack = self.genesis.make_final(self.genesis.sign_ack(signer, 9, &[&self.parent], &[]));
+        self.node.receive_frame(signer, &ack);
+        self.node.run_for(100 * MILLISECOND);
+        self.node.get_epoch()
+    }
+
+    fn get_entry(&self) -> TipEntry {
+        self.node.list_sent_acks().last().unwrap().get_entry(NodeId(2))
+    }
+}
+
+/// The opening may be certified with this node's vote, which its tip then omits.
+#[test]
+fn m8_node_that_drops_an_opening_reports_that_chain_only_after_covering_a_quorum_of_peers() {
+    let mut scenario = RetiredHandover::new();
+    scenario.receive_succession(0);
+    assert_eq!(scenario.receive_final_ack(1), 0);
+    assert_eq!(scenario.get_entry(), scenario.handover.header.tip().into());
+    scenario.receive_succession(1);
+    for restart in Restart::ALL {
+        assert_eq!(scenario.node.rebuild_state(restart).unreported_chains().len(), 1);
+    }
+    assert!(scenario.get_entry().status.is_unreported);
+    assert_eq!([2, 3].map(|signer| scenario.receive_final_ack(signer)), [0, 1]);
+    let status = TipStatus::new_superseded(scenario.handover.header.incarnation);
+    assert_eq!(scenario.get_entry(), TipEntry { tip: scenario.parent.header.tip(), status });
+}
+
+#[test]
+fn m8_node_that_drops_an_opening_of_a_forked_chain_does_not_rely_on_its_own_final_ack() {
+    let mut scenario = RetiredHandover::new();
+    scenario.node.receive_batches(&scenario.genesis.create_chain(2, 1, "b"));
+    (0..2).for_each(|index| scenario.receive_succession(index));
+    assert_eq!([1, 3].map(|signer| scenario.receive_final_ack(signer)), [0, 1]);
+    assert!(scenario.get_entry().status.is_forked);
+}
+
+#[test]
+fn m8_recovering_node_drops_a_retired_opening() {
+    let mut scenario = RetiredHandover::new();
+    scenario.node.restore_disk(usize::MAX, true);
+    scenario.node.pass_disk_check();
+    assert_eq!(scenario.node.get_member(2).stored_height, Height(2));
+    (0..2).for_each(|index| scenario.receive_succession(index));
+    assert_eq!(scenario.node.get_member(2).stored_height, Height(1));
+}
+
+#[test]
+fn m8_retirement_drops_neither_a_certified_opening_nor_one_of_its_own_epoch() {
+    let genesis = create_governed_fixture(4, 1);
+    let (_, changed) = genesis.decide_change(change_window(64));
+    for (fixture, is_certified) in [(&genesis, true), (&changed, false)] {
+        // The missing dependency prevents the delivery.
+        let parent = fixture.draft_first(1).set_dependency(2, 1).sign();
+        let batches = [parent.clone(), fixture.open_incarnation(1, &parent)];
+        let mut node = Node::new(&changed, 0);
+        node.receive_batches(&batches);
+        if is_certified {
+            node.receive_frame(1, &fixture.sign_certificate(&batches, 1..4));
+        }
+        node.receive_frame(1, &changed.decide_change(retire_epochs()).0);
+        assert_eq!((node.committee().epoch(), node.get_member(1).stored_height), (2, Height(2)));
+    }
+}
+
+#[test]
+fn s5_opening_needs_reports_of_its_own_epoch() {
+    let genesis = create_governed_fixture(4, 1);
+    let (_, latest) = genesis.decide_change(change_window(64));
+    let parent = genesis.create_chain(1, 1, "a").remove(0);
+    for (header_epoch, report_epoch) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+        let fixtures = [&genesis, &latest];
+        let opening = fixtures[report_epoch].create_handover(1, 1, &parent, &[1, 2, 3]);
+        let result =
+            fixtures[header_epoch].sign_opening(&opening, &parent).verify(&latest.committee);
+        assert_eq!(result.is_ok(), header_epoch == report_epoch, "{header_epoch}, {report_epoch}");
+    }
 }

@@ -189,7 +189,7 @@ impl Intake {
             && chain.is_extended_by(batch.header())
             && !misstates_parent(&batch, chain)
             // M8: it may have been buffered before the approval.
-            && !state.is_opening_revoked(&batch)
+            && !state.is_opening_revoked(batch.header())
             && !self.lineages[sender.index()].is_abandoned(batch.header(), chain)
         {
             if batch.header().validate_link(chain.stored_header()).is_err() {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::coverage::{Reports, is_reply};
+use super::entry::drop_retired_openings;
 use super::exchange::{ANNOUNCEMENT_INTERVAL, send_announcement};
 use super::settlement::Settlement;
 use crate::crypto::SigningKey;
@@ -74,6 +75,7 @@ impl Adoption {
         outbox: &mut Outbox,
     ) -> Option<SignedAnnouncement> {
         self.scan_at = now + SCAN_INTERVAL;
+        drop_retired_openings(state, outbox);
         adopt_tips(tally, state, outbox);
         let highest = state.get_incarnation(state.node());
         self.announcement.take_if(|announcement| announcement.incarnation < highest);

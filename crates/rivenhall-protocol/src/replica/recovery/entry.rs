@@ -14,9 +14,9 @@ use crate::replica::broadcast::tally::Tally;
 use crate::replica::epochs::send_request;
 use crate::replica::outbox::Outbox;
 use crate::state::record::Record;
-use crate::state::{DurableState, GovernanceRecord};
+use crate::state::{DurableState, GovernanceRecord, RecoveryRecord};
 use crate::types::ack::VerifiedAck;
-use crate::types::ids::NodeId;
+use crate::types::ids::{Height, NodeId};
 
 /// Longer than an entry takes without faults, so that one sends no request.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
@@ -48,6 +48,10 @@ impl Entry {
             .get_committee(state.entered_committee().epoch() + 1)
             .is_some_and(|next| next.is_member(state.node()))
         {
+            if drop_retired_openings(state, outbox) {
+                // An opening covers every tip of a lower incarnation.
+                self.reports = Reports::default();
+            }
             self.update_reports(tally, state);
             let Some(acks) = select_acks(self.reports.list_covered(state), state) else {
                 return self.send_requests(now, (tally, lineages), exchange, state, outbox);
@@ -92,6 +96,23 @@ impl Entry {
     }
 }
 
+/// M8: drops the openings that peers ignore since a retirement, because nobody could cover this node's
+/// acks. Returns whether there was any. One may be certified after all, so the node reports that chain
+/// again only after its entry or recovery, which then cannot count an ack of its own there.
+pub(super) fn drop_retired_openings(state: &mut DurableState, outbox: &mut Outbox) -> bool {
+    let chains = state.committee().node_ids();
+    let openings =
+        Vec::from_iter(chains.filter_map(|it| Some((it, state.find_retired_opening(it)?))));
+    for &(chain, height) in &openings {
+        let unreported = state.unreported_chains().iter().copied().chain([chain]).collect();
+        let truncation = RecoveryRecord::Truncation { chain, height: Height(height.0 - 1) };
+        for record in [RecoveryRecord::Unreported(unreported), truncation] {
+            outbox.append_record(state, Record::Recovery(record));
+        }
+    }
+    !openings.is_empty()
+}
+
 /// Whether the signer, if it is honest, never votes or reports in this node's epoch again.
 fn has_left_epoch(ack: &VerifiedAck, state: &DurableState) -> bool {
     (ack.statement.epoch, ack.statement.is_final) > (state.entered_committee().epoch(), false)
@@ -128,8 +149,9 @@ fn select_acks<'a>(
 fn list_uncovered_forks(acks: &[&VerifiedAck], state: &DurableState) -> BTreeSet<NodeId> {
     let is_covered = |&chain: &NodeId| {
         // This node's own tip stays listed as forked for as long as it may omit one of its votes.
-        let peer_acks = acks.iter().filter(|ack| ack.signer() != state.node());
-        peer_acks
+        let is_reported = !state.unreported_chains().contains(&chain);
+        let required_acks = acks.iter().filter(|ack| ack.signer() != state.node() || !is_reported);
+        required_acks
             .map(|ack| ack.get_entry(chain))
             .all(|entry| covers_entry(chain, entry, entry.tip, state))
     };

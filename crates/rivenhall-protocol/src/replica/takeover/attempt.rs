@@ -70,7 +70,10 @@ impl Attempt {
     /// Whether the incarnation is still the chain's highest, and its opening may yet be delivered.
     pub(super) fn is_pending(&self, state: &DurableState) -> bool {
         let Announcement { node: chain, incarnation, .. } = **self.announcement;
+        let stored = Tip::from_header(state.get_chain(chain).stored_header());
         incarnation == state.get_highest_incarnation(chain)
+            // M8: a retirement may have dropped the opening.
+            && (!self.is_opened || stored.incarnation == incarnation)
             && state.is_voter()
             && state.committee().get_seal(chain).is_none()
             && incarnation > state.get_chain(chain).delivered_tip().incarnation
@@ -114,7 +117,7 @@ impl Attempt {
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) {
-        // M1: the header would be of a later epoch than the reports, and so have other limits.
+        // S5: the header would be of a later epoch than the reports.
         if self.is_opened || !self.is_pending(state) || state.has_epoch_ended() {
             return;
         }

@@ -237,7 +237,7 @@ impl Fixture {
     ) -> SignedAnnouncement {
         let create_next = |it: Incarnation, _| it.create_for_writer(NodeId(writer), 0).unwrap();
         let incarnation = (0..round).fold(Incarnation(0), create_next);
-        let announcement = Announcement::new(0, NodeId(chain), incarnation);
+        let announcement = Announcement::new(self.committee.epoch(), NodeId(chain), incarnation);
         Signed::new(announcement, &self.committee, &create_key(writer))
     }
 
