@@ -80,7 +80,7 @@ Lost, old and empty disks (S1 to S7).
 - [opening_exceeds_pending_limit](opening_exceeds_pending_limit.md): peers had no space for a recovered node's opening
 - [openings_fill_pending_limit](openings_fill_pending_limit.md): an outage left a chain closed for good
 - [retired_opening_blocks_entry](retired_opening_blocks_entry.md): one liar could stop the committee at a retirement
-- [retired_opening_blocks_voter](retired_opening_blocks_voter.md) (open)
+- [retired_opening_blocks_voter](retired_opening_blocks_voter.md): an absent voter or a learner kept an opening that its peers ignore
 - [recovery_blames_healthy_node](recovery_blames_healthy_node.md): a recovered node blamed a healthy one
 - [recovery_exceeds_quota](recovery_exceeds_quota.md): superseded batches blocked the recovery of a small node
 - [restore_creates_evidence](restore_creates_evidence.md): a declared restore made an honest node an equivocator

@@ -1,4 +1,4 @@
-# `retired_opening_blocks_voter`: an absent voter never publishes again (open)
+# `retired_opening_blocks_voter`: an absent voter never publishes again
 
 Found by reading M8 ([checks of keys and sending](../measurements/checks-of-keys-and-sending.md)), and confirmed with four replicas.
 
@@ -11,10 +11,14 @@ The rule that an acked opening is not overdue (O5) is not the cause: the test al
 
 By reading, no peer can cover that node's acks either, so it counts as a fault for recoveries and entries. The same holds for an absent voter that has acked another chain's opening.
 
-## Not fixed
+A liar can give such an opening to a learner too. After that node's promotion, no entry that needed its final ack ended.
 
-A start with `--restored` ends it, because a recovery drops the node's own uncertified batches (S3). A fix would drop such an opening once the node has caught up, or halt as for a removed key's statement.
+## Fix
+
+The common cause was that a retirement made an opening invalid for the nodes that lacked it, and left it valid for those that had it. A node now drops it with the succession.
+[Retirement](../decisions/retirement.md#openings) has the options and the model.
 
 ## Tests
 
-`m8_absent_voter_with_a_retired_opening_publishes` is expected to fail, and `m8_absent_voter_with_a_retired_opening_publishes_after_a_recovery` passes.
+`m8_absent_voter_with_a_retired_opening_publishes`, with and without a restart, and `m8_learner_with_a_retired_opening_blocks_no_entry_after_its_promotion` failed before the fix.
+So did three tests of its single clauses, and `s5_opening_needs_reports_of_its_own_epoch`.

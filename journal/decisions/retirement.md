@@ -62,10 +62,43 @@ With up to `f` removed keys, `f` liars and an honest ack of a batch that a hando
 
 A wrong guess: readiness in spite of evidence was expected to fail with a liar alone. It fails only with an absent voter, because otherwise the certificate's own signers suffice to endorse.
 
-The model assumes M6's cover and one set of voters. Openings, ranges and auditors have only directed tests. Of 350 simulator seeds that change members, 46 retired epochs and 6 needed
+The model assumes M6's cover and one set of voters. Ranges and auditors have only directed tests. Of 350 simulator seeds that change members, 46 retired epochs and 6 needed
 endorsements; none failed. The simulator forges nothing with old keys.
 
 `mutate.py` has 26 mutants of these rules. One survived at first, because only a learner's endorsement needs that clause; its test now has one.
+
+## Openings
+
+The first model had no openings, and two bugs followed: [one liar could block every entry](../bugs/retired_opening_blocks_entry.md), and
+[a node that is not asked kept an opening](../bugs/retired_opening_blocks_voter.md) that its peers ignore.
+
+| Option for such a node | Why not |
+|---|---|
+| Halt, as for a removed key's statement | An honest crash suffices to get there, and the remedy costs a disk. |
+| Start a recovery by itself | It is safe, but a process that has signed cannot start one, and it ends every abandonment. |
+| Peers ack the opening if it drops nothing of theirs | An acked opening covers every lower incarnation. A forged one would then hide a certified batch from the next opening. |
+| Drop it, and keep reporting the chain | The opening may be certified with this node's vote. With one liar and one absent voter of four, the model finds a fork. |
+| **Drop it, and report that chain again only after the next entry or recovery** | |
+
+Nobody can cover an unreported chain, not even the node itself. So its entry needs `q` peers, or `f+1` of a later epoch, which is what a recovery would have covered.
+The flag and its record already existed, for the first release's unfinished recoveries.
+
+A pending batch does not record the epoch of its reports. No honest node has ever signed an opening with reports of another epoch than its header's, so those are now
+malformed, and no stored field is needed. That also removed two clauses: a removed key can sign only in an earlier epoch, and an opening of the current one no longer keeps a voter from being ready.
+
+`cargo run --release -p rivenhall-membership-model -- openings` has one chain with a faulty writer. It withholds a genuine opening of the earlier epoch, or forges one after the
+leak, and may then sign a current one on any parent. The model includes the final acks and the entry.
+
+| Search | Voters | States | Result |
+|---|---|---|---|
+| Exhaustive, genuine: a liar; an absent voter; a liar and a learner | 4 | 20,478; 395,477; 760,052 | No violation |
+| Exhaustive, forged: a liar | 4 | 210,667 | No violation |
+| Exhaustive, safety only: a liar and an absent voter, genuine; forged | 4 | 96,155; 730,628 | No violation |
+| Random: a liar, an absent voter and a learner, genuine and forged; safety only with two liars and two absent voters | 7 | 200,000 runs each | No violation |
+| 9 removals of a clause | 4 | | Each fails |
+
+`OpeningAfterApproval` is the first bug, and `NoDrop` the second. The model found no third. It has no disk loss and no evidence, and every node starts in the deciding epoch;
+directed tests cover a recovery, a forked chain and a node that is two epochs behind.
 
 ## Cost
 
@@ -79,8 +112,7 @@ A review found that a liar could replay genuine certificates to cause `n` look-u
 
 - A node that does not know of the retirement trusts the old keys, even for a forged succession. Only a newer committee file prevents that.
 - A liar with a removed key can block each attempt, by giving one voter a statement just before the approval. The firms must remove that liar.
-- The model has no openings, and the first version ignored one with earlier reports only from the succession on. A review showed that one liar could then stop every entry.
-  They are now refused from the approval on. A node that is not asked can still ack one, and does not halt for it: a pending batch does not record its reports' epoch.
+- An opening of an earlier epoch that is uncertified at the approval keeps its holders from being ready, until the firms approve another change.
 - A retired range needs `f+1` holders to endorse it, and only `k` to rebuild it.
 
 ## The archive of a replaced node

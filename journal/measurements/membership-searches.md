@@ -319,3 +319,37 @@ ok succession/mutation/RecoveryForgetsAnnouncement/four: 688042 states, 2 s
 ok succession/mutation/DropAdoptedAcceptance/four: 495678 states, 2 s
     two successors: RecordAttempt { node: 1, attempt: 2 }, RecordAttempt { node: 2, attempt: 1 }, RecordAttempt { node: 0, attempt: 1 }, Approve { attempt: 1, proposal: 2, firm_count: 2 }, Accept { node: 2, attempt: 1, proposal: 2 }, Accept { node: 0, attempt: 1, proposal: 2 }, LoseDisk(0), RecordAnnouncement(2), RecordAttempt { node: 2, attempt: 2 }, RecordAnnouncement(1), Recover(0), LowerAdoption(0), Approve { attempt: 2, proposal: 1, firm_count: 3 }, DropAcceptance { node: 2, attempt: 2 }, Accept { node: 2, attempt: 2, proposal: 1 }, Accept { node: 1, attempt: 2, proposal: 1 }
 ```
+
+## openings
+
+```text
+ok openings/exhaustive/liar: 20478 states, 0 s
+ok openings/exhaustive/liar-forged: 210667 states, 0 s
+ok openings/exhaustive/liar-and-absent: 96155 states, 0 s
+ok openings/exhaustive/liar-and-absent-forged: 730628 states, 1 s
+ok openings/exhaustive/liar-and-learner: 760052 states, 2 s
+ok openings/exhaustive/absent: 395477 states, 0 s
+ok openings/random/seven-voters: 8282920 states, 18 s
+ok openings/random/seven-voters-forged: 10139176 states, 23 s
+ok openings/random/seven-voters-two-liars: 6306842 states, 9 s
+ok openings/mutation/OpeningAfterApproval/liar: 7906 states, 0 s
+    a node cannot enter the next epoch: RecordAnnouncement(0, 2), StoreOldOpening(1), StoreOldOpening(2), Advance(1, Approved), Advance(2, Approved), RecordAnnouncement(1, 2), SignNewOpening(OldOpening, 0), RecordAnnouncement(2, 2), Ack(1, OldOpening), Ack(1, NewOpening), Ack(2, OldOpening), Ack(2, NewOpening), Deliver(1, NewOpening), Deliver(2, NewOpening), Advance(1, Ready), Advance(2, Ready), Advance(0, Approved), Advance(0, Ready), Decide, Advance(1, Ended), Advance(2, Ended), Advance(1, NextEpoch), StoreOldOpening(0), Advance(0, Ended), Deliver(0, NewOpening)
+ok openings/mutation/OpeningAfterSuccession/liar-forged: 11129 states, 0 s
+    a node cannot enter the next epoch: RecordAnnouncement(0, 2), Ack(1, Batch), Advance(2, Approved), Advance(2, Ready), RecordAnnouncement(2, 2), SignNewOpening(Batch, 0), Ack(1, NewOpening), Ack(2, Batch), Ack(2, NewOpening), Advance(1, Approved), Advance(1, Ready), Advance(0, Approved), Advance(0, Ready), Decide, Advance(2, Ended), Advance(1, Ended), Advance(2, NextEpoch), Advance(1, NextEpoch), Advance(0, Ended), StoreOldOpening(0), Ack(0, OldOpening)
+ok openings/mutation/CertifiedOpeningIsRefused/absent: 33 states, 0 s
+    a node cannot enter the next epoch: RecordAnnouncement(1, 2), StoreOldOpening(2), StoreOldOpening(3), StoreOldOpening(1), StoreOldOpening(0), Advance(2, Approved), Advance(3, Approved), RecordAnnouncement(2, 2), RecordAnnouncement(3, 2), SignNewOpening(OldOpening, 0), Ack(2, OldOpening), Ack(2, NewOpening), Ack(3, OldOpening), Ack(3, NewOpening), Advance(1, Approved), Ack(1, OldOpening), Ack(1, NewOpening), Deliver(1, NewOpening), Deliver(2, NewOpening), Deliver(3, NewOpening), Advance(1, Ready), Advance(2, Ready), Advance(3, Ready), Decide, Advance(1, Ended), Advance(2, Ended), Advance(3, Ended), Advance(1, NextEpoch), Advance(2, NextEpoch), Advance(3, NextEpoch), Advance(0, Ended), RecordAnnouncement(0, 2)
+ok openings/mutation/ReadyWithStoredOpening/liar: 37 states, 0 s
+    a node cannot enter the next epoch: RecordAnnouncement(0, 2), StoreOldOpening(1), StoreOldOpening(2), StoreOldOpening(0), Advance(1, Approved), Advance(2, Approved), Advance(1, Ready), Advance(2, Ready), RecordAnnouncement(1, 2), SignNewOpening(OldOpening, 0), RecordAnnouncement(2, 2), Ack(1, OldOpening), Ack(1, NewOpening), Ack(2, OldOpening), Ack(2, NewOpening), Deliver(1, NewOpening), Deliver(2, NewOpening), Advance(0, Approved), Advance(0, Ready), Decide, Advance(1, Ended), Advance(2, Ended), Advance(1, NextEpoch), Advance(0, Ended), Deliver(0, NewOpening)
+ok openings/mutation/QuorumOfVoters/liar: 40 states, 0 s
+    a node cannot enter the next epoch: RecordAnnouncement(0, 2), StoreOldOpening(1), StoreOldOpening(2), StoreOldOpening(0), Advance(1, Approved), Advance(2, Approved), RecordAnnouncement(1, 2), SignNewOpening(OldOpening, 0), RecordAnnouncement(2, 2), Ack(1, OldOpening), Ack(1, NewOpening), Ack(2, OldOpening), Ack(2, NewOpening), Deliver(1, NewOpening), Deliver(2, NewOpening), Advance(1, Ready), Advance(2, Ready), Decide, Advance(1, Ended), Advance(2, Ended), Advance(1, NextEpoch), Advance(0, Ended), Deliver(0, NewOpening)
+ok openings/mutation/NoDrop/absent: 258219 states, 0 s
+    a peer cannot cover the acks of a node: RecordAnnouncement(1, 2), StoreOldOpening(0), Advance(2, Approved), Advance(3, Approved), Advance(2, Ready), Advance(3, Ready), RecordAnnouncement(2, 2), RecordAnnouncement(3, 2), SignNewOpening(OldOpening, 0), Advance(1, Approved), Advance(1, Ready), Decide, Advance(1, Ended), Advance(2, Ended), Advance(3, Ended), Advance(1, NextEpoch), Advance(2, NextEpoch), Advance(3, NextEpoch), Advance(0, Ended), RecordAnnouncement(0, 2), Advance(0, NextEpoch), Ack(0, OldOpening)
+ok openings/mutation/NoDrop/liar-and-learner: 362846 states, 1 s
+    a peer cannot cover the acks of a node: RecordAnnouncement(3, 2), StoreOldOpening(3), Advance(3, Approved), Ack(3, OldOpening), Advance(0, Approved), Advance(1, Approved), Advance(2, Approved), Advance(0, Ready), Advance(1, Ready), Advance(2, Ready), Decide, Advance(3, Ended), Advance(0, Ended), Advance(1, Ended), Advance(3, NextEpoch), Advance(0, NextEpoch), Advance(1, NextEpoch), Advance(2, Ended), Advance(2, NextEpoch), RecordAnnouncement(0, 2), RecordAnnouncement(1, 2), SignNewOpening(OldOpening, 1), Ack(3, NewOpening), RecordAnnouncement(2, 2)
+ok openings/mutation/DropEveryOpening/liar: 339 states, 0 s
+    a node cannot enter the next epoch: RecordAnnouncement(0, 2), StoreOldOpening(1), StoreOldOpening(2), StoreOldOpening(0), Advance(1, Approved), Advance(2, Approved), RecordAnnouncement(1, 2), SignNewOpening(Empty, 0), Ack(2, NewOpening), Advance(2, Ready), Ack(1, NewOpening), Deliver(2, NewOpening), Advance(1, Ready), Deliver(1, NewOpening), Advance(0, Approved), Ack(0, NewOpening), Advance(0, Ready), Decide, Advance(1, Ended), Advance(2, Ended), Advance(1, NextEpoch), Advance(0, Ended), Deliver(0, NewOpening)
+ok openings/mutation/ReportAfterDrop/liar-and-absent: 45026 states, 0 s
+    fork: RecordAnnouncement(1, 2), StoreOldOpening(2), StoreOldOpening(0), Advance(2, Approved), Ack(2, OldOpening), RecordAnnouncement(2, 2), Advance(1, Approved), Advance(1, Ready), Advance(0, Approved), Ack(0, OldOpening), Deliver(2, OldOpening), Advance(2, Ready), Decide, Advance(2, Ended), Advance(1, Ended), Advance(2, NextEpoch), Advance(0, Ended), Advance(1, NextEpoch), RecordAnnouncement(0, 2), Advance(0, NextEpoch), SignNewOpening(Empty, 1), Ack(1, NewOpening), Deliver(1, OldOpening), Ack(0, NewOpening)
+ok openings/mutation/NoReportAfterEntry/absent: 35 states, 0 s
+    a peer cannot cover the acks of a node: RecordAnnouncement(1, 2), StoreOldOpening(2), StoreOldOpening(3), StoreOldOpening(1), StoreOldOpening(0), Advance(2, Approved), Advance(3, Approved), RecordAnnouncement(2, 2), RecordAnnouncement(3, 2), SignNewOpening(OldOpening, 0), Ack(2, OldOpening), Ack(2, NewOpening), Ack(3, OldOpening), Ack(3, NewOpening), Advance(1, Approved), Ack(1, OldOpening), Ack(1, NewOpening), Deliver(1, NewOpening), Deliver(2, NewOpening), Deliver(3, NewOpening), Advance(1, Ready), Advance(2, Ready), Advance(3, Ready), Decide, Advance(1, Ended), Advance(2, Ended), Advance(3, Ended), Advance(1, NextEpoch), Advance(2, NextEpoch), Advance(3, NextEpoch), Advance(0, Ended), Deliver(0, NewOpening), Advance(0, NextEpoch)
+```
