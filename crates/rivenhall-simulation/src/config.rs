@@ -130,6 +130,10 @@ impl Config {
             let draw_region = |_| random.random_range(..region_count).to_string();
             config.settings.regions = (0..node_count).map(draw_region).collect();
         }
+        // B12: an eighth of the runs exceed the limit from the start, and another with their first joiner.
+        if let Some(count) = [node_count - 1, node_count].get(max_batch_bytes % 8) {
+            config.settings.max_unsynced_sending_node_count = *count;
+        }
         config.scale_file_sizes();
         if config.limits.window_batches.is_multiple_of(2) {
             config.limits.min_disk_budget_bytes =

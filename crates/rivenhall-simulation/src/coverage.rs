@@ -22,6 +22,7 @@ const OBSERVED_COUNTERS: &[&str] = &[
     "B9: confirmation ahead of the log order",
     "B10: message shown before its confirmation",
     "B11: message shown from memory",
+    "B12: batch of a committee above the size limit",
     "B12: batch sent before its sync",
     "B12: planned stop of unsynced sending",
     "B12: start after unsynced sending",

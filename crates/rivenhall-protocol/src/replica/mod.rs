@@ -105,6 +105,7 @@ macro_rules! create_view {
 pub struct Replica {
     key: SigningKey,
     max_protocol_version: u32,
+    max_unsynced_sending_node_count: usize,
     state: DurableState,
     outbox: Outbox,
     peers: Peers,
@@ -144,6 +145,7 @@ impl Replica {
         let mut replica = Self {
             key,
             max_protocol_version: settings.max_protocol_version,
+            max_unsynced_sending_node_count: settings.max_unsynced_sending_node_count,
             expiry_clock: ExpiryClock::new(settings.unnamed_producer_lifetime),
             snapshots: Snapshots::new(settings.is_rejoining, committee),
             outbox: Outbox::new(&state, settings.memory_scale),
@@ -864,7 +866,10 @@ impl Replica {
         if self.peers.topology.has_relays() && pacer.batch_interval() <= pacer.ack_interval() {
             self.batcher.align_with_ack(self.acker.extended_at, pacer);
         }
-        if self.batcher.queued_bytes() > 0 && outage.is_none() {
+        if self.batcher.queued_bytes() > 0
+            && outage.is_none()
+            && state.committee().size() <= self.max_unsynced_sending_node_count
+        {
             outbox.request_unsynced_sending(state);
         }
         self.batcher.advance(now, pacer, outage, key, state, outbox);

@@ -35,10 +35,6 @@ const MAX_HELD_OUTPUTS: usize = 8192;
 const OVERTAKEN_FACTOR: usize = 8;
 pub(super) const OVERTAKEN_EXTRA_BYTES: usize = MAX_UNSYNCED_BYTES * (OVERTAKEN_FACTOR - 1);
 
-/// B12 gains one sync, and a power loss of all nodes then costs each of them `n` openings of `q` acks. At
-/// 1,000 nodes that is 667,000 signatures, and a batch waits 300 ms for its interval anyway.
-const MAX_UNSYNCED_SENDING_NODE_COUNT: usize = 256;
-
 /// B12: whether this process lets its batches bypass the log, with the index of the record that says so.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum UnsyncedSending {
@@ -135,9 +131,7 @@ impl Outbox {
 
     /// B12: lets own batches bypass the log, once the next start is certain to know of that.
     pub(super) fn request_unsynced_sending(&mut self, state: &mut DurableState) {
-        if self.unsynced_sending == UnsyncedSending::Unused
-            && state.committee().size() <= MAX_UNSYNCED_SENDING_NODE_COUNT
-        {
+        if self.unsynced_sending == UnsyncedSending::Unused {
             let index =
                 self.append_record(state, Record::Recovery(RecoveryRecord::UnsyncedSending));
             self.unsynced_sending = UnsyncedSending::Started(index);

@@ -31,6 +31,8 @@ pub struct Settings {
     pub regions: Vec<String>,
     /// M15: the node accepts no change to a higher protocol version, and halts if one is decided.
     pub max_protocol_version: u32,
+    /// B12: in a larger committee, every batch waits for its sync.
+    pub max_unsynced_sending_node_count: usize,
 }
 
 impl Default for Settings {
@@ -50,6 +52,9 @@ impl Default for Settings {
             has_archive: false,
             regions: Vec::new(),
             max_protocol_version: Committee::MAX_PROTOCOL_VERSION,
+            // B12 gains one sync, and a power loss of all nodes then costs each of them `n` openings of `q`
+            // acks. At 1,000 nodes that is 667,000 signatures, and a batch waits 300 ms for its interval anyway.
+            max_unsynced_sending_node_count: 256,
         }
     }
 }

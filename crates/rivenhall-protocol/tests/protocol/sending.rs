@@ -90,3 +90,16 @@ fn b2_large_submission_is_pipelined_in_full_batches() {
     let counts = batches.map(|batch| batch.verify(&fixture.committee).unwrap().messages().count());
     assert_eq!(Vec::from_iter(counts), [3, 3, 1]);
 }
+
+#[test]
+fn b12_later_batches_wait_for_their_sync_only_above_the_node_count_limit() {
+    for (max_unsynced_sending_node_count, expected_count) in [(4, 2), (3, 1)] {
+        let settings = Settings { max_unsynced_sending_node_count, ..Settings::default() };
+        let mut node = Node::with_settings(&Fixture::new(), 0, settings);
+        node.submit_numbers(1, 1..=1, "a");
+        node.is_disk_stalled = true;
+        node.submit_numbers(1, 2..=2, "a");
+        node.run_for(100 * MILLISECOND);
+        assert_eq!(node.list_sent_batches(None).len(), expected_count);
+    }
+}

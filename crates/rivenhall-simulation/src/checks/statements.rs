@@ -41,6 +41,10 @@ pub(super) fn check_statement(world: &mut World, machine: usize, message: &PeerM
             }
         }
         (None, _) => {
+            let max_node_count = world.config.settings.max_unsynced_sending_node_count;
+            if rule == "B1" && world.genesis.size() > max_node_count {
+                world.coverage.count("B12: batch of a committee above the size limit");
+            }
             assert!(log.digests.contains(&digest), "{rule}: {} is not durable", description())
         }
         (Some(first), _) => assert!(first == digest, "{rule}: {} is signed twice", description()),
