@@ -96,7 +96,7 @@ Skipping deleted history (G5).
 - [handover_blocks_joiner](handover_blocks_joiner.md): an added node needed `--rejoin` after a sibling took over its chain
 - [liar_holds_snapshot](liar_holds_snapshot.md): a partly abandoned liar makes a snapshot wait (open)
 - [lost_base_blocks_recovery](lost_base_blocks_recovery.md)
-- [moving_floor_blocks_rejoin](moving_floor_blocks_rejoin.md): a rejoining node that is still abandoned blocks a seal, without a warning (open)
+- [moving_floor_blocks_rejoin](moving_floor_blocks_rejoin.md): deletion overtook every snapshot transfer, without a warning
 - [recovery_holds_stable_history](recovery_holds_stable_history.md): a replaced disk filled with stable history
 - [rejoin_outlives_catch_up](rejoin_outlives_catch_up.md): `--rejoin` stayed in effect on a current node
 - [rejoin_skips_available](rejoin_skips_available.md): `--rejoin` skipped messages that peers could supply

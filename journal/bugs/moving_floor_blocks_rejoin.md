@@ -1,4 +1,4 @@
-# `moving_floor_blocks_rejoin`: a rejoining node that is still abandoned blocks a seal, without a warning (open)
+# `moving_floor_blocks_rejoin`: a rejoining node that is still abandoned blocks a seal, without a warning
 
 Found by simulator seed 901663 at e0fb85ac: "P1, P5: node 0 has delivered [1192, 1192, 1, 3, 13] of [10, 11, 0, 4, 13], 600s after the last fault".
 
@@ -22,12 +22,16 @@ The product has two faults of its own:
 - The stall timeout of a transfer doubles without a limit, also if the position is already below the peers' floors. There are only nine transfers in 590 s.
   After a late reinstatement, the node can wait about as long again as it has already.
 
-**Proposed fix.**
+**Fix.** Only a reinstatement can end this. A peer could keep attesting one position, but it would still delete the batches above it, and it cannot hold them on
+its own for a node that claims to be back, which may be a liar. So the node now asks for that, and stops backing off:
 
-- [`overdue-reinstatement.patch`](../../experiments/overdue-reinstatement.patch) has the operator reinstate 60 s after the last fault. The peers do so at 64.0 s,
-  node 2 skips at 77.9 s, the seal is decided at 78.2 s, and the seed passes. So do seeds 0 to 999 and the regressions.
-  It changes the workload of a failing test, so it needs an independent review first.
-- Not built: a warning that names `retention reinstate` once transfers have been overtaken repeatedly. The simulator's operator should then act on that warning instead of a timeout.
-- Not built: restart a transfer without backoff once `f+1` offers have floors beyond its position. Check first that liars cannot use this to keep a slow transfer from ending.
+- Once `f+1` offers have floors beyond a transfer's position, its timeout is at most 30 s. A restart without any backoff was rejected: a slow transfer that
+  some peers still attest would never end. Liars alone cannot trigger the limit, and a reinstatement stops the honest floors that do.
+- After 30 s of such transfers, `status` names `retention reinstate`. The warning that asks for `--rejoin` names the reinstatement too.
 
-**Test.** None but the seed, at that commit.
+**The proposed change of the simulator is rejected.** A model that had not written it checked it. It had the operator reinstate 60 s after the last fault, whatever the node reported.
+That is less strict: it also passes without any warning, which was the product's fault, and it would hide any other cause that a reinstatement ends. The operator now reinstates early only
+on that warning. This still changes the workload, because it used to wait for the skip, which nothing promises while the floors move.
+
+**Test.** `g5_node_whose_transfers_are_overtaken_asks_for_its_reinstatement_and_then_rejoins` has real stores that delete at once, under load. It fails without the warning, and without the limit.
+Seed 901663 reaches this state only at its commit.

@@ -161,7 +161,7 @@ impl<'a> StatusView<'a> {
         let outlines = retention.report.is_missing_outlines.then_some(Warning::MissingOutlines);
         // M8: an entry or a recovery in progress clears them.
         let unreported_chains = state.unreported_chains().iter().filter(|_| !state.is_covering());
-        (snapshots.list_warnings().chain(shards).chain(outlines))
+        (snapshots.list_warnings(state).chain(shards).chain(outlines))
             .chain(unreported_chains.copied().map(Warning::UnreportedChain))
             .chain(recovery.list_warnings())
             .chain(limits.map(Warning::Limit))

@@ -8,10 +8,15 @@ use crate::types::ids::NodeId;
 pub enum Warning {
     #[error(
         "the peers have deleted messages that this node lacks, and too few attest a snapshot that \
-         it may skip to; start stopped peers and consumers, or restart this node with \
-         `rivenhall node run --rejoin` to skip messages that it has not released"
+         it may skip to; start stopped peers and consumers, or have the peers reinstate this node \
+         and restart it with `rivenhall node run --rejoin` to skip messages that it has not released"
     )]
     RejoinNeeded,
+    #[error(
+        "peers that have abandoned this node delete each snapshot before it has arrived; have every \
+         firm run `rivenhall retention reinstate --node {0}`"
+    )]
+    ReinstatementNeeded(NodeId),
     #[error(
         "too few peers attest a snapshot that node {0} has released, and a later one would skip \
          messages that it may need; start that node and stopped peers, or run `rivenhall retention \

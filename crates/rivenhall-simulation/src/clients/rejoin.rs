@@ -1,5 +1,6 @@
 //! The operators' procedure for an honest node that stays away: `retention abandon` on its peers,
-//! `node run --rejoin` when its status asks for that, and then `retention reinstate` (G4, G5).
+//! `node run --rejoin` when its status asks for that, and `retention reinstate` after its skip or when its
+//! status asks for that (G4, G5). The manual reinstates first, which would spare the node moving floors.
 
 use rand::RngExt;
 use rivenhall_protocol::{Holder, NodeId, Warning};
@@ -23,9 +24,9 @@ pub(crate) fn abandon_honest_node(world: &mut World, node: NodeId) {
 
 fn inspect_abandoned_node(world: &mut World, node: NodeId) {
     let machine = &mut world.machines[node.index()];
-    if let Some(process) = &machine.process
-        && process.replica.status_view().get_status().warnings.contains(&Warning::RejoinNeeded)
-    {
+    let status = machine.process.as_ref().map(|it| it.replica.status_view().get_status());
+    let warnings = status.map(|it| it.warnings).unwrap_or_default();
+    if warnings.contains(&Warning::RejoinNeeded) {
         machine.is_rejoin_requested = true;
         trace!(world, "machine {node} is restarted with --rejoin");
         world.coverage.count("G5: restart with --rejoin");
@@ -33,7 +34,9 @@ fn inspect_abandoned_node(world: &mut World, node: NodeId) {
         machine::stop_process(world, node.index());
     }
     // This is repeated, since a peer may be down or may restore a backup.
-    if world.history.has_skipped_unreleased {
+    if world.history.has_skipped_unreleased
+        || warnings.contains(&Warning::ReinstatementNeeded(node))
+    {
         for id in list_processes(world) {
             set_abandoned(world, id, Holder::Node(node), false);
         }

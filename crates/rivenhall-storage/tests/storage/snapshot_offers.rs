@@ -258,6 +258,45 @@ fn g5_abandoned_node_rejoins_although_f_peers_are_silent() {
     assert!(!list_warnings(&cluster, ABSENT).contains(&Warning::RejoinNeeded));
 }
 
+/// Publishes 10 batches a second until `condition` holds, and returns how long that took.
+fn publish_until(cluster: &mut Cluster, condition: impl Fn(&Cluster) -> bool) -> Duration {
+    let started_at = cluster.now;
+    while !condition(cluster) {
+        assert!(cluster.now < started_at + Duration::from_secs(120), "the condition stays false");
+        let number = cluster.published.get(NodeId(0)).0 + 1;
+        cluster.publish(NodeId(0), "payments", number..=number, create_payload);
+        (0..5).for_each(|_| cluster.run_step());
+    }
+    cluster.now - started_at
+}
+
+#[test]
+fn g5_node_whose_transfers_are_overtaken_asks_for_its_reinstatement_and_then_rejoins() {
+    let mut cluster = Cluster::new(OPTIONS);
+    cluster.isolate_node(ABSENT);
+    abandon_absent_node(&mut cluster);
+    publish_batches(&mut cluster, 1..=30);
+    restart_with_rejoin(&mut cluster, ABSENT);
+    cluster.reconnect_node();
+    let expected = [Warning::ReinstatementNeeded(ABSENT)];
+    let duration = publish_until(&mut cluster, |it| list_warnings(it, ABSENT) == expected);
+    assert!(duration >= Duration::from_secs(30), "{duration:?}");
+    // The next transfer starts meanwhile, and would have a timeout of 64 s without a limit.
+    let reinstate_at = cluster.now + Duration::from_secs(35);
+    publish_until(&mut cluster, |it| it.now >= reinstate_at);
+    assert_eq!(list_warnings(&cluster, ABSENT), expected);
+    for index in [0, 1, 3] {
+        let replica = &mut cluster.nodes[index].replica;
+        replica.set_abandoned(CommitId(0), &Holder::Node(ABSENT), false).unwrap();
+    }
+    let published = cluster.published.clone();
+    let duration = publish_until(&mut cluster, |it| {
+        it.nodes[ABSENT.index()].reader.get_delivered_cursor().includes(&published)
+    });
+    assert!(duration < Duration::from_secs(35), "{duration:?}");
+    assert!(!list_warnings(&cluster, ABSENT).contains(&expected[0]));
+}
+
 #[test]
 fn g5_forwarded_release_of_a_silent_member_proves_a_floor_stable() {
     let mut cluster = Cluster::new(OPTIONS);

@@ -41,6 +41,9 @@ const MIN_POLL_COUNT: usize = 3;
 /// A transfer without progress for this long gives way to one of a later position. The timeout
 /// doubles each time, so liars that change their offers cannot keep a slow transfer from ending.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// It stops doubling while an honest floor passes each position, or the node would wait for as long
+/// again after its reinstatement. From then on, the status asks for that.
+const MAX_OVERTAKEN_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Snapshots {
@@ -65,6 +68,8 @@ pub(super) struct Snapshots {
     is_rejoin_transfer: bool,
     progressed_at: Duration,
     stall_timeout: Duration,
+    /// Whether the floor of an honest peer has passed the transfer before this one.
+    was_overtaken: bool,
     failed_searches: Vec<CopySearch>,
     attester: Attester,
 }
@@ -210,8 +215,14 @@ impl Snapshots {
         }
     }
 
-    pub(super) fn list_warnings(&self) -> impl Iterator<Item = Warning> {
-        self.selection.warnings.iter().cloned()
+    pub(super) fn list_warnings(&self, state: &DurableState) -> impl Iterator<Item = Warning> {
+        // M11: no peer can retain anything for a learner.
+        let is_abandoned = self.is_rejoin_transfer
+            && self.was_overtaken
+            && self.stall_timeout >= MAX_OVERTAKEN_TIMEOUT
+            && state.is_voter();
+        let warning = is_abandoned.then_some(Warning::ReinstatementNeeded(state.node()));
+        self.selection.warnings.iter().cloned().chain(warning)
     }
 
     pub(super) fn advance(&mut self, report: &MaintenanceReport, view: View, outbox: &mut Outbox) {
@@ -237,7 +248,7 @@ impl Snapshots {
             }
             self.adopt_released_by_all(Some(&snapshot.headers.get_position()), state);
             self.selection.is_rejoining &= !self.is_rejoin_transfer;
-            self.is_installing = true;
+            (self.is_installing, self.was_overtaken) = (true, false);
             outbox.push_output(Output::Query(Query::InstallSnapshot(snapshot)));
         }
         self.attester.advance(now, outbox);
@@ -316,15 +327,18 @@ impl Snapshots {
         }
         match &self.transfer {
             None if self.is_installing => return,
-            None => self.stall_timeout = MIN_STALL_TIMEOUT,
+            None => (self.stall_timeout, self.was_overtaken) = (MIN_STALL_TIMEOUT, false),
             Some(transfer) => {
                 let is_superseded = transfer.position().is_within(delivered)
                     || position.as_ref().is_some_and(|it| !it.is_within(transfer.position()));
-                let is_stalled = now >= self.progressed_at + self.stall_timeout;
-                if transfer.is_storing || !(is_superseded && is_stalled) {
+                let is_overtaken =
+                    self.selection.has_honest_floor_beyond(transfer.position(), state.committee());
+                let max_timeout = if is_overtaken { MAX_OVERTAKEN_TIMEOUT } else { Duration::MAX };
+                let timeout = self.stall_timeout.min(max_timeout);
+                if transfer.is_storing || !is_superseded || now < self.progressed_at + timeout {
                     return;
                 }
-                self.stall_timeout *= 2;
+                (self.stall_timeout, self.was_overtaken) = (2 * timeout, is_overtaken);
             }
         }
         // A search fails if outlines are lost. Peers attest them like those of a snapshot.

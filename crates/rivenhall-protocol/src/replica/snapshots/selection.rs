@@ -233,7 +233,11 @@ impl Selection {
         self.offers.values().map(|it| &it.floor).filter(|it| it.is_within(limit)).collect()
     }
 
-    fn has_honest_floor_beyond(&self, position: &Position, committee: &Committee) -> bool {
+    pub(super) fn has_honest_floor_beyond(
+        &self,
+        position: &Position,
+        committee: &Committee,
+    ) -> bool {
         self.offers.len() - self.list_floors_within(position).len() > committee.max_faulty()
     }
 
