@@ -11,6 +11,8 @@ import os
 import re
 import subprocess
 import sys
+import threading
+import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -29,6 +31,12 @@ BUILD_COMMAND = (
     "cargo test --no-run --quiet --locked --workspace --all-features --message-format json"
     " --lib --test protocol --test storage --test cli --test seeds"
     " --config profile.dev.debug=false --config build.incremental=false"
+)
+# Without incremental compilation, its files have other names than those of a plain `cargo check`.
+# So it can share the workspace's target directory, where clippy has checked the dependencies.
+CHECK_COMMAND = (
+    "cargo check --quiet --locked --workspace --all-features --message-format json"
+    " --config build.incremental=false"
 )
 # The cheapest that is likely to fail comes first. Each is an executable and its arguments.
 SIMULATOR = "rivenhall-simulation --threads 1 --max-failures 1 --seeds 0..{seed_count}"
@@ -98,8 +106,8 @@ def mutate_sources() -> tuple[dict[str, str], list[str]]:
     return sources, names
 
 
-def build_copy(sources: dict[str, str]) -> dict[str, str]:
-    """Writes and builds `sources`, and returns the path of each executable by its name."""
+def build_copy(sources: dict[str, str], cargo_command: str, target: Path) -> dict[str, str]:
+    """Writes and compiles `sources`, and returns the path of each executable by its name."""
     for stale_path in set(COPY.glob("crates/**/*.rs")) - {COPY / path for path in sources}:
         stale_path.unlink()
     # Tests include documents and configuration files.
@@ -108,7 +116,7 @@ def build_copy(sources: dict[str, str]) -> dict[str, str]:
         (COPY / path).parent.mkdir(parents=True, exist_ok=True)
         if not (COPY / path).exists() or (COPY / path).read_bytes() != content:
             (COPY / path).write_bytes(content)
-    command = [*BUILD_COMMAND.split(), "--target-dir", "target"]
+    command = [*cargo_command.split(), "--target-dir", str(target)]
     build = subprocess.run(command, cwd=COPY, capture_output=True, text=True, check=False)
     messages = [json.loads(line) for line in build.stdout.splitlines()]
     if build.returncode != 0:
@@ -134,16 +142,26 @@ def check_control(*command: str) -> None:
         sys.exit(f"{' '.join(command)} fails without a mutant:\n{output}")
 
 
-def run_detector(mutant: str, executable: str, arguments: list[str]) -> str | None:
-    """Stops at the first test or seed that fails with `mutant`, and returns its name."""
+def run_detector(mutant: str, executable: str, arguments: list[str], deadline: float) -> str | None:
+    """Stops at the first test or seed that fails with `mutant`, and returns its name.
+
+    Raises TimeoutError at `deadline`, which is a value of `time.monotonic`.
+    """
     with start_detector(mutant, executable, *arguments) as process:
         assert process.stdout is not None
+        timer = threading.Timer(deadline - time.monotonic(), process.kill)
+        timer.daemon = True
+        timer.start()
+        line = ""
         for line in process.stdout:
             if failure := re.match(r"test (\S+) .*\.\.\. FAILED|seed (\d+) panicked", line):
                 process.kill()
                 test, seed = failure.groups()
                 check_control(executable, *(["--exact", test] if test else ["--seeds", seed]))
                 return test or f"seed {seed}"
+    timer.cancel()
+    if time.monotonic() >= deadline:
+        raise TimeoutError(f"{Path(executable).name}: {line.strip()}")
     if process.returncode != 0:
         sys.exit(f"mutant {mutant!r}: {executable} exits with status {process.returncode}")
     return None
@@ -153,15 +171,24 @@ def run_detector(mutant: str, executable: str, arguments: list[str]) -> str | No
 class Runner:
     executables: dict[str, str]
     seed_count: int
+    timeout_s: float
+
+    def find_failure(self, mutant: str) -> str | None:
+        rule, deadline = mutant.split()[0].lower(), time.monotonic() + self.timeout_s
+        for detector in SYNC_DETECTORS if "sync" in mutant else RULE_DETECTORS:
+            name, *arguments = detector.format(rule=rule, seed_count=self.seed_count).split()
+            if failure := run_detector(mutant, self.executables[name], arguments, deadline):
+                return failure
+        return None
 
     def detect_mutant(self, mutant: str) -> bool:
         """Prints what fails with `mutant`, and returns whether anything does."""
-        rule, failure = mutant.split()[0].lower(), None
-        for detector in SYNC_DETECTORS if "sync" in mutant else RULE_DETECTORS:
-            name, *arguments = detector.format(rule=rule, seed_count=self.seed_count).split()
-            if failure := run_detector(mutant, self.executables[name], arguments):
-                break
-        print(f"{mutant:50} {failure or 'SURVIVED'}\n", end="", flush=True)
+        try:
+            failure = self.find_failure(mutant)
+            verdict = failure or "SURVIVED"
+        except TimeoutError as error:
+            failure, verdict = None, f"SURVIVED until the timeout, in {error}"
+        print(f"{mutant:50} {verdict}\n", end="", flush=True)
         return failure is not None
 
 
@@ -169,6 +196,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("pattern", nargs="?", default="", help="run the mutants that match this")
     parser.add_argument("--check", action="store_true", help="only check that each edit applies")
+    parser.add_argument("--compile", action="store_true", help="only check that they compile")
+    parser.add_argument("--timeout-s", type=float, default=600, help="the most time per mutant")
     parser.add_argument("--seed-count", type=int, default=500, help="the most seeds per mutant")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="mutants run at once")
     arguments = parser.parse_args()
@@ -180,7 +209,12 @@ def main() -> None:
     if arguments.check:
         print(f"all {len(names)} mutants apply")
         return
-    runner = Runner(build_copy(sources), arguments.seed_count)
+    if arguments.compile:
+        build_copy(sources, CHECK_COMMAND, ROOT / os.environ.get("CARGO_TARGET_DIR", "target"))
+        print("all mutants compile")
+        return
+    executables = build_copy(sources, BUILD_COMMAND, COPY / "target")
+    runner = Runner(executables, arguments.seed_count, arguments.timeout_s)
     with ThreadPoolExecutor(arguments.jobs) as executor:
         results = zip(names, executor.map(runner.detect_mutant, names), strict=True)
         if survivors := [name for name, is_detected in results if not is_detected]:
