@@ -41,3 +41,26 @@ Alerts depend on that time and not on the presence of a holder, because a consum
 
 A durable flag would change the checkpoint's format. A cursor already shows an earlier commit, and a running client repeats even
 an empty one every 5 s, so a flag in memory covers the rest.
+
+## The dashboard on a full disk
+
+Four nodes of 48 MiB, one of them killed, and three firms that each publish 0.5 MB/s. The traffic ran for 12 s, paused, and ran until publishing stopped.
+
+| | Before (de926719) | After |
+|---|---|---|
+| During the pause | The forecast rose from 8 s to 50 min, and the entry vanished after 63 s. | 12 s throughout a pause of 8 s. A unit test covers 120 s. |
+| 11 s before the stop | "37 min" | "12 s" |
+| 3 s before the stop | "36 s" | "2 s" |
+| Entries at the stop | 6, of which 4 named other firms than the holder's | 1, which names the holder's firm |
+| After `retention abandon` at one firm | "Wait while it makes progress", and the own firm to call | "The other firms have to run it too", with those firms |
+
+The forecast had three faults.
+
+- It averaged over pauses. Its clock now stops while the held size is unchanged. That is pessimistic for sparse traffic, which is the safe side.
+- It needed a minute to follow a rise of the rate. It now also tries the last 5 s. Only growth above the minute's earlier peak counts there, because a
+  consumer that commits in steps would otherwise raise an alert in each step.
+- It assumed that a share falls as fast as the held data grows. A share stays at its maximum, and then falls eight times as fast.
+
+A restart loses the samples, so a quarter of the budget in held data has an entry by itself.
+The test on real processes found one more symptom: peers at a firm's share withhold their acks, so the dashboard said "no quorum" and called them stalled.
+In the first seconds of a flood the holder is not named yet, and the symptoms still appear alone.

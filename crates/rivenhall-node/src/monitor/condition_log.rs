@@ -18,7 +18,7 @@ pub(super) enum Event<'a> {
 impl Event<'_> {
     pub(super) fn write_line(&self) {
         match self {
-            Self::Active(condition, Advice { description, remedy, firms }) => {
+            Self::Active(condition, Advice { description, remedy, firms, .. }) => {
                 tracing::warn!(?condition, firms = firms.join(","), "{description}; {remedy}");
             }
             Self::Resolved(condition) => tracing::info!(?condition, "resolved"),

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rivenhall_api::{MemberReport, StatusReport};
-use rivenhall_protocol::{Warning, format_nodes};
+use rivenhall_protocol::format_nodes;
 use serde::Serialize;
+
+use super::retention_conditions::add_retention_conditions;
 
 const UNREACHABLE_REMEDY: &str = "have each firm start its nodes on their existing disks, or check their network and certificates";
 const STALLED_REMEDY: &str = "have each firm run `rivenhall status` on its stalled nodes";
-/// A holder alone is normal: a consumer that commits once a minute is one most of the time.
-const RETENTION_THRESHOLD_S: u64 = 3600;
 
 /// In order of urgency.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,12 +17,13 @@ pub(super) enum Condition {
     DiskStalled,
     NoQuorum,
     NotReady,
+    RetentionHeld,
+    Abandoned,
     Equivocation,
     Blocked,
     NoSlack,
     Unreachable,
     Lagging,
-    RetentionHeld,
     ArchiveFailing,
     /// By index in `StatusReport::warnings`.
     Warning(usize),
@@ -34,6 +35,9 @@ pub(crate) struct Advice {
     pub(super) remedy: String,
     /// Whom to call.
     pub(super) firms: Vec<String>,
+    /// Whether the entry of a holder or of an abandoned node covers this one.
+    #[serde(skip)]
+    pub(super) is_merged: bool,
 }
 
 pub(super) type Conditions = BTreeMap<Condition, Advice>;
@@ -54,12 +58,17 @@ impl Condition {
 }
 
 impl Advice {
-    fn new(description: impl Into<String>, remedy: &str, members: &[&MemberReport]) -> Self {
+    pub(super) fn new(
+        description: impl Into<String>,
+        remedy: &str,
+        members: &[&MemberReport],
+    ) -> Self {
         let firms = BTreeSet::from_iter(members.iter().map(|member| member.firm.clone()));
         Self {
             description: description.into(),
             remedy: remedy.into(),
             firms: Vec::from_iter(firms),
+            is_merged: false,
         }
     }
 
@@ -84,8 +93,9 @@ pub(super) fn list_conditions(status: &StatusReport) -> Conditions {
         Advice::new(description, equivocation_remedy, &liars)
     });
     let quorum = if status.quorum_slack < 0 { Condition::NoQuorum } else { Condition::NoSlack };
-    let warnings = (status.warnings.iter()).map(|it| advise_on_warning(it, status));
-    [
+    let warnings =
+        (status.warnings.iter()).map(|it| Advice::from_message(it, "see the runbook", status));
+    let mut conditions = [
         (Condition::DiskStalled, advise_on_disk(status)),
         (quorum, advise_on_quorum(status)),
         (Condition::NotReady, advise_on_readiness(status)),
@@ -103,13 +113,21 @@ pub(super) fn list_conditions(status: &StatusReport) -> Conditions {
                 STALLED_REMEDY,
             ),
         ),
-        (Condition::RetentionHeld, advise_on_retention(status)),
         (Condition::ArchiveFailing, advise_on_archive(status)),
     ]
     .into_iter()
     .filter_map(|(condition, advice)| Some((condition, advice?)))
     .chain((0..).map(Condition::Warning).zip(warnings))
-    .collect()
+    .collect();
+    add_retention_conditions(status, &mut conditions);
+    conditions
+}
+
+/// Everything that needs an operator, without the symptoms of another entry.
+pub(super) fn list_causes(conditions: &Conditions) -> Vec<Advice> {
+    let causes =
+        conditions.iter().filter(|(it, advice)| !advice.is_merged && !it.is_symptom(conditions));
+    causes.map(|(_, advice)| advice.clone()).collect()
 }
 
 fn advise_on_disk(status: &StatusReport) -> Option<Advice> {
@@ -165,27 +183,6 @@ fn advise_on_blockers(status: &StatusReport) -> Option<Advice> {
     })
 }
 
-fn advise_on_retention(status: &StatusReport) -> Option<Advice> {
-    status.publishing_stops_in_s.filter(|&seconds| seconds < RETENTION_THRESHOLD_S)?;
-    let holders = status.describe_holders().reduce(|list, holder| format!("{list}, {holder}"))?;
-    let description =
-        format!("the disk is filling with data for {holders} ({})", status.describe_held_data());
-    let remedy =
-        "bring each holder back, or give up on it with `rivenhall retention abandon`".into();
-    let firms = BTreeSet::from_iter(status.holder_firms.values().cloned());
-    Some(Advice { description, remedy, firms: Vec::from_iter(firms) })
-}
-
-/// The other firm must act on an exceeded share, and this one on any other warning.
-fn advise_on_warning(warning: &str, status: &StatusReport) -> Advice {
-    let advice = Advice::from_message(warning, "see the runbook", status);
-    let is_named = |firm: &&String| Warning::ShareExceeded(firm.to_string()).to_string() == warning;
-    match status.firms_over_share.iter().find(is_named) {
-        Some(firm) => Advice { firms: vec![firm.clone()], ..advice },
-        None => advice,
-    }
-}
-
 fn advise_on_archive(status: &StatusReport) -> Option<Advice> {
     let error = status.archive.as_ref()?.error.as_ref()?;
     let description = "the archive is failing, and the node keeps its messages on disk meanwhile";
@@ -197,7 +194,7 @@ fn get_own_member(status: &StatusReport) -> &MemberReport {
     &status.members[status.node as usize]
 }
 
-fn list_members(
+pub(super) fn list_members(
     status: &StatusReport,
     is_listed: impl Fn(&MemberReport) -> bool,
 ) -> Vec<&MemberReport> {

@@ -7,6 +7,7 @@ mod conditions;
 mod expiry;
 mod forecast;
 mod history;
+mod retention_conditions;
 mod status;
 
 use std::collections::BTreeSet;
@@ -22,7 +23,7 @@ use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
 
 use self::condition_log::{ConditionLog, Event};
-use self::conditions::{Advice, list_conditions};
+use self::conditions::{Advice, list_causes, list_conditions};
 use self::forecast::Forecast;
 use self::history::History;
 pub(crate) use self::history::Point;
@@ -152,8 +153,7 @@ impl Monitor {
                 abandoned: state.abandoned_at.is_some(),
             })
             .collect();
-        let causes = conditions.iter().filter(|(condition, _)| !condition.is_symptom(&conditions));
-        let conditions = causes.map(|(_, advice)| advice.clone()).collect();
+        let conditions = list_causes(&conditions);
         let recent = self.history.lock().compute_average();
         let dissemination = engine.get_dissemination_status().await?;
         let client_expiries = self.context.trust.list_client_expiries();

@@ -51,7 +51,12 @@ impl Monitor {
             Readiness::Refusing(
                 RefusalReason::DiskFull { .. } | RefusalReason::ShareExceeded { .. },
             ) => Some(Duration::ZERO),
-            _ => self.forecast.lock().estimate_remaining_time(),
+            // Zero means a refusal.
+            _ => self
+                .forecast
+                .lock()
+                .estimate_remaining_time()
+                .map(|it| it.max(Duration::from_secs(1))),
         };
         let expires_at = trust.get_current().expires_at;
         let warnings = status

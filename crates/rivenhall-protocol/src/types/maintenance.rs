@@ -151,6 +151,10 @@ pub struct ShareUsage {
 }
 
 impl ShareUsage {
+    /// A firm may hold this many times what is free outside the reserve. One with a third of the traffic
+    /// then continues until about 95% of the space is held.
+    pub const FREE_SPACE_RATIO: u64 = 8;
+
     pub fn is_exceeded(&self, firm: &str) -> bool {
         self.held_bytes.get(firm) > Some(&self.share_bytes)
     }
@@ -202,6 +206,8 @@ pub struct RetentionStatus {
     /// How much more may be held before the node is full.
     pub remaining_bytes: u64,
     pub shares: ShareUsage,
+    /// G6: the share without its maximum.
+    pub share_threshold_bytes: u64,
     /// The declared consumers that have never committed to this disk.
     pub unconnected_consumers: Vec<ConsumerName>,
     pub abandoned_nodes: Vec<NodeId>,

@@ -13,7 +13,8 @@ pub(crate) enum Command {
     /// Let the profile's nodes delete messages that a node or a consumer has not read
     ///
     /// This frees a full disk at the holder's expense: what is deleted, the holder can no longer
-    /// read. `rivenhall status` names the holders. The decision survives restarts.
+    /// read. `rivenhall status` names the holders. The decision survives restarts. It applies to
+    /// these nodes only, so every firm has to abandon a node.
     #[command(group = ArgGroup::new("holder").required(true))]
     Abandon {
         #[command(flatten)]

@@ -1,9 +1,12 @@
 //! A full disk, `retention abandon`, and every command's answer for deleted messages.
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, Workspace};
-use crate::process::{FAILED, INVALID_ARGUMENTS, REFUSED, UNKNOWN, get_column, wait_until};
+use crate::monitoring::send_request;
+use crate::process::{
+    FAILED, INVALID_ARGUMENTS, REFUSED, UNKNOWN, assert_contains, get_column, wait_until,
+};
 
 const PROFILE: &str = "--profile node-0/client.toml";
 
@@ -222,4 +225,67 @@ async fn share_refusal_names_the_peers_if_only_they_hold_the_data() {
         is_refused
     })
     .await;
+}
+
+/// Waits until the dashboard of node 0 has exactly one entry, whose description contains `text`.
+async fn wait_for_only_condition(workspace: &Workspace, text: &str) -> Value {
+    let mut conditions = Vec::new();
+    wait_until(async || {
+        let response = send_request(workspace, "GET /dashboard.json").await;
+        let sample: Value =
+            serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap();
+        let latest = sample["conditions"].as_array().unwrap();
+        if *latest != conditions {
+            eprintln!("conditions: {}", sample["conditions"]);
+            conditions = latest.clone();
+        }
+        matches!(&conditions[..], [it] if it["description"].as_str().unwrap().contains(text))
+    })
+    .await;
+    conditions.remove(0)
+}
+
+#[tokio::test]
+async fn dashboard_has_one_entry_for_an_absent_holder_and_asks_the_other_firms_to_abandon_it() {
+    let workspace = Workspace::generate_with_small_ranges();
+    for node in 0..4 {
+        let name = format!("node-{node}/node.toml");
+        workspace.write_file(&name, workspace.read_file(&name).replace("20GiB", "32MiB"));
+        workspace.enable_discarding(node);
+    }
+    let cluster = Cluster::start_in(workspace).await;
+    cluster.kill_node(3).await;
+    cluster.write_file("input", ("x".repeat(200_000) + "\n").repeat(160));
+    let mut publisher = cluster.spawn_publisher("node-0", "--timeout 1h --lines input");
+    let condition = wait_for_only_condition(&cluster, "publishing has stopped").await;
+    let expected = ["node 3 of firm-1", "over their share: firm-0"];
+    assert_contains(condition["description"].as_str().unwrap(), &expected);
+    assert_eq!(condition["firms"], json!(["firm-1"]));
+
+    cluster.run("retention abandon --profile firm-0/client.toml --node 3").await.expect_success();
+    let condition = wait_for_only_condition(&cluster, "other nodes lack disk space").await;
+    let expected = ["other firms have to run `rivenhall retention abandon --node 3` too"];
+    assert_contains(condition["remedy"].as_str().unwrap(), &expected);
+    assert_eq!(condition["firms"], json!(["firm-1"]));
+
+    cluster.run("retention abandon --profile node-2/client.toml --node 3").await.expect_success();
+    assert_eq!(publisher.wait_for_exit().await.expect_json_lines().len(), 160);
+    wait_for_only_condition(&cluster, "abandoned node 3 of firm-1; one more failure").await;
+}
+
+#[tokio::test]
+async fn dashboard_warns_of_held_data_after_a_restart_without_traffic() {
+    let workspace = Workspace::generate_with_small_ranges();
+    let config = workspace.read_file("node-0/node.toml");
+    workspace.write_file("node-0/node.toml", config.replace("20GiB", "32MiB"));
+    workspace.declare_consumer("ledger");
+    (1..4).for_each(|node| workspace.enable_discarding(node));
+    let cluster = Cluster::start_in(workspace).await;
+    cluster.write_file("input", ("x".repeat(200_000) + "\n").repeat(50));
+    cluster.publish("node-0", "--lines input", "").await.expect_success();
+    cluster.kill_node(0).await;
+    let _node = cluster.spawn_node(0);
+    cluster.wait_for_status(0, "ready", true).await;
+    let condition = wait_for_only_condition(&cluster, "consumer ledger of firm-0").await;
+    assert_eq!(condition["firms"], json!(["firm-0"]));
 }

@@ -268,6 +268,7 @@ impl Retention {
             remaining_bytes: self.report.get_remaining_bytes(),
             unconnected_consumers: self.list_unconnected_consumers(state),
             shares: self.shares.usage.clone(),
+            share_threshold_bytes: self.shares.threshold_bytes,
             is_missing_shards: self.report.is_missing_shards,
             damage: self.report.damage,
             archive: self.report.archive.clone(),

@@ -19,9 +19,7 @@ use crate::wire::PeerMessage;
 
 /// A quarter of the space is reserved in equal parts.
 pub(super) const RESERVE_DIVISOR: u64 = 4;
-/// A firm may hold this many times what is free outside the reserve. One with a third of the traffic
-/// then continues until about 95% of the space is held.
-const FREE_SPACE_RATIO: u64 = 8;
+const FREE_SPACE_RATIO: u64 = ShareUsage::FREE_SPACE_RATIO;
 /// At that ratio, one flood would leave the other firms little more than the reserve.
 const MAX_SHARE_PERCENT: u64 = 55;
 const MAX_ACKED_PERCENT: u64 = 65;
@@ -98,6 +96,7 @@ impl ChainAllowance {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Shares {
     pub(crate) usage: ShareUsage,
+    pub(super) threshold_bytes: u64,
     /// The peers whose firm exceeds its share here, and when they were last told.
     notified_at: BTreeMap<NodeId, Duration>,
     /// The peers at which this node's firm exceeds its share, and when they last said so.
@@ -116,6 +115,7 @@ impl Shares {
         let held_bytes = sum_held_bytes(report, committee);
         let limits = FirmLimits::new(report, &held_bytes);
         self.usage = ShareUsage { held_bytes, share_bytes: limits.get_share_bytes() };
+        self.threshold_bytes = limits.threshold_bytes;
         let create_allowance = |sender| {
             let (chain, firm) = (state.get_chain(sender), committee.firm_name(sender));
             let held_bytes = self.usage.held_bytes[firm] + chain.pending_bytes() as u64;
