@@ -366,3 +366,12 @@ Not modelled: a seal across attempts, two certified branches after over `f` leak
 - **Approvals alone.** A split vote blocks all changes, and withdrawals allow two successors.
 - **Merging concurrent changes (DBRB; Kuznetsov and Tonkikh).** Firms would run a committee that none approved.
 - **Migration by each sender (Linera).** A silent sender keeps the old committee necessary. M7 resembles its re-certification.
+
+## Changes on full disks
+
+Five nodes of 48 MiB, one of them killed, were filled by four firms at once. Removing the holder then worked, also after a change of limits that all had entered (6 of 6 runs, one with seven nodes).
+With messages of 1 MB, a change of limits left one node in the ended epoch in 1 of 4 runs. The other three were no quorum, so the removal could not follow.
+
+No record of the epoch lacked space. That node had 3.5/32 of its capacity free, below the limit of 4/32 for peers' batches, and its entry had to cover a batch that a peer had acked.
+A node whose epoch has ended now stores batches down to 2/32, like those that it can deliver at once. That covers pending batches of at least a sixteenth of the capacity.
+It is no complete fix: all senders together may have 12/32 pending, and a lagging node may be at 2/32 already.

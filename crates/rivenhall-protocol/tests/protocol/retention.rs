@@ -666,3 +666,23 @@ fn g1_absent_holder_is_released_by_its_own_signature_from_another_peer() {
         assert_eq!(request_stable_height(&mut node), expected);
     }
 }
+
+#[test]
+fn m6_full_node_stores_the_batches_that_its_entry_must_cover() {
+    let genesis = create_governed_fixture(4, 1);
+    let batch = genesis.create_chain(1, 1, "a").remove(0);
+    let mut node = Node::new(&genesis, 0);
+    report_disk(&mut node, CAPACITY_BYTES, CAPACITY_BYTES / 32 * 3, Some([0, 0, 1, 0]));
+    node.receive_batches([&batch]);
+    assert_eq!(node.get_member(1).stored_height, Height(0));
+
+    node.receive_frame(1, &genesis.decide_change(change_window(64)).0);
+    for signer in 1..4 {
+        node.receive_frame(
+            signer,
+            &genesis.make_final(genesis.sign_ack(signer, 9, &[&batch], &[])),
+        );
+    }
+    node.receive_batches([&batch]);
+    assert_eq!(node.get_epoch(), 1);
+}

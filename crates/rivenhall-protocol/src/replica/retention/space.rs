@@ -36,7 +36,7 @@ const EARLY_PROOF_LIMIT: u64 = 8;
 const PUBLISH_LIMIT: u64 = 5;
 /// Peers' non-empty batches. It is lower, so that what all nodes have accepted still completes.
 const ACK_LIMIT: u64 = 4;
-/// Empty batches, and batches that are delivered as soon as they are stored.
+/// Empty batches, batches that are delivered as soon as they are stored, and those that an entry needs.
 const DRAIN_LIMIT: u64 = 2;
 /// All other quorums and certificates.
 const PROOF_LIMIT: u64 = 1;
@@ -334,7 +334,8 @@ impl DiskSpace {
         }
         // Exempt from the quota, so that batches that wait for this one cannot keep it out.
         let is_deliverable = is_next_delivery_missing(header.sender, state) && !is_early;
-        let is_draining = is_deliverable || header.message_count == 0;
+        // M6: peers with more space have acked these, and an entry has to cover their tips.
+        let is_draining = is_deliverable || header.message_count == 0 || state.has_epoch_ended();
         let is_within_limits = self.can_add_producers(batch, state)
             && (self.allowances.get(header.sender.index()))
                 .is_none_or(|it| it.admits_batch(header, state));
