@@ -81,3 +81,17 @@ and files of a recorded run of seven nodes with a disk loss.
 No input failed, also in a second run of 600 s per target after shards had lost their paths.
 Inputs have at most 32 KiB. Segment indexes and the manifest are fuzzed only in front of their checksums.
 An archive's parts are not fuzzed; their BLAKE3 hash is verified before they are decompressed.
+
+## Ten surviving mutants
+
+A full run left ten mutants without a verdict, because a survivor runs every detector on one thread. Each mutant now has a timeout of 10 minutes.
+One mutant did not compile, so the test command now checks the mutated copy, which took 36 s on a busy machine.
+
+| Mutant | Why it survived | Outcome |
+|---|---|---|
+| D1 gap accepted | Redundant. Under O2, no sibling has an acked number of a producer that this node owns, so the earlier check finds every gap. | The clause is deleted, and the mutant removes the earlier check. |
+| M8 opening of a revoked key counts | It mattered only for reports of a later epoch than the header's, which were valid. | Those are now invalid, and the clause is gone ([retirement](retirement.md)). |
+| S2 retry compared with an incomplete log; B9 comparison waits for other messages; G3 heights of an earlier archive allow deletion | No test | One new test each |
+| G4 upgrade forgets an ended abandonment | The test built its old checkpoint as a prefix of a new one, which has since got a marker. | It removes the marker. |
+| G1 lagging node ignores what all have released; G1 saved release of a peer ignored | A later mechanism fetched the release from peers, which hid both. | The tests drop forwarded releases. |
+| G1 unread shard file, D4 unread outline file | A detector selects storage tests by the rule's name, which did not match. | One test and one mutant are renamed. |

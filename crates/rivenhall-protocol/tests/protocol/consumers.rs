@@ -138,13 +138,14 @@ fn g4_consumer_whose_abandonment_ended_before_an_upgrade_holds_what_it_lacks() {
     node.receive_certified_batches(&chain[1..]);
     try_commit(&mut node, "ledger", &["1:2"]).unwrap();
 
-    // An earlier release logged no confirmation, and wrote no optional field of a checkpoint.
+    // An earlier release logged no confirmation, and wrote neither the marker of a checkpoint, which has
+    // 3 bytes, nor an optional field.
     let mut state = DurableState::new(fixture.committee.clone(), node.id);
     let padding = Record::Hold(HoldChange::Archived(None));
     for record in &node.log.records {
         state.apply(if matches!(record, Record::Confirmation(_)) { &padding } else { record });
     }
-    let checkpoint = state.encode();
+    let checkpoint = state.encode().split_off(3);
     let decode_prefix = |end| DurableState::decode(&checkpoint[..end], fixture.committee.clone());
     let state = (0..=checkpoint.len()).find_map(|end| decode_prefix(end).ok()).unwrap();
     node.maintenance_request = None;
@@ -235,4 +236,24 @@ fn g4_node_is_not_full_between_the_last_release_and_the_next_maintenance_step() 
     let cursor = Cursor::from_iter(["1:1".parse().unwrap()]);
     node.replica.commit_cursor(CommitId(1), parse_name("ledger"), cursor).unwrap();
     assert_eq!(node.replica.status_view().find_outage(), None);
+}
+
+/// The operator may have replaced the archive while the node was stopped.
+#[test]
+fn g3_archived_heights_of_an_earlier_start_allow_no_deletion() {
+    let fixture = Fixture::new();
+    let mut node = create_node(&fixture, &[], true);
+    node.receive_certified_batches(&fixture.create_chain(1, 2, "a"));
+    let report_archived_height = |node: &mut Node, height| {
+        let archive =
+            ArchiveStatus { heights: [0, height, 0, 0].map(Height).into(), ..Default::default() };
+        let report =
+            MaintenanceReport { archive: Some(archive), has_more_work: true, ..Default::default() };
+        node.replica.handle_maintenance(node.now, report);
+        node.advance_replica();
+        node.maintenance_request.take().unwrap().archived.unwrap()[NodeId(1)]
+    };
+    assert_eq!(report_archived_height(&mut node, 2), Height(2));
+    node.restart_replica(Restart::Replay);
+    assert_eq!(report_archived_height(&mut node, 1), Height(1));
 }

@@ -95,6 +95,22 @@ fn d1_retry_of_an_undelivered_number_is_neither_sent_again_nor_refused() {
     }
 }
 
+/// The log may lack later numbers, so a client must not continue after the highest one in it.
+#[test]
+fn s2_comparison_names_no_next_number_before_the_disk_check_has_passed() {
+    let mut node = Node::new(&Fixture::new(), 0);
+    node.submit_numbers(1, 1..=1, "a");
+    certify_own_batches(&mut node);
+    node.replica.start_drain();
+    node.advance_replica();
+    node.restore_disk(usize::MAX, false);
+    node.submit_numbers(2, 1..=1, "a");
+    assert_eq!(node.take_events(2), [create_comparison(&[1], "a", Comparison::UNCONFIRMED_NUMBER)]);
+    node.pass_disk_check();
+    node.submit_numbers(3, 1..=1, "a");
+    assert_eq!(node.take_events(3), [create_comparison(&[1], "a", 2)]);
+}
+
 #[test]
 fn d1_sessions_that_race_for_one_batch_use_each_number_once() {
     let (_, mut node) = create_sender();

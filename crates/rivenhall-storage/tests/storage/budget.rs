@@ -401,6 +401,8 @@ fn g1_release_of_a_stopped_peer_outlasts_a_restart_while_a_consumer_is_behind() 
     cluster.run_until_ready();
     cluster.run_rounds_within_budget(ROUNDS_PER_BUDGET / 4);
     (0..3).for_each(|_| cluster.run_idle_steps());
+    // Only the manifest then has the release of node 3.
+    cluster.is_dropping_forwarded_releases = true;
     cluster.restart_node(NODE, file_system, settings);
     cluster.isolate_node(NodeId(3));
     cluster.run_idle_steps();

@@ -286,7 +286,7 @@ fn store_compacts_itself_into_a_lowered_budget() {
 }
 
 #[test]
-fn shard_and_outline_files_outlast_a_start_that_cannot_read_them() {
+fn g1_shard_and_outline_files_outlast_a_start_that_cannot_read_them() {
     let mut cluster = create_compacted_cluster(RANGE_BYTES);
     let file_system = cluster.nodes[HOLDER.index()].file_system.clone();
     let names = [".shards", ".outlines"].map(|suffix| list_files(&file_system, suffix).remove(0));

@@ -383,6 +383,8 @@ fn g1_empty_disk_learns_without_a_snapshot_what_an_absent_node_has_released() {
 fn g1_lagging_node_learns_what_an_absent_node_has_released() {
     let mut cluster = create_seven_nodes(SMALL_OPTIONS);
     cluster.blocked_link = Some((ABSENT, RECOVERING));
+    // Only the peers' offers can then name that release.
+    cluster.is_dropping_forwarded_releases = true;
     publish_batches(&mut cluster, 1..=30);
     run_for(&mut cluster, 3);
     cluster.isolate_node(ABSENT);

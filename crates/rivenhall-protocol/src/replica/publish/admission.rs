@@ -194,7 +194,8 @@ impl<'a> Draft<'a> {
         let token = Token::from_message(producer.to_key(), *first_number);
         let is_owned = self.numbers.contains_key(producer)
             || self.state.owns_token(self.state.node(), token, &self.fields.dependencies);
-        if !is_owned || *first_number > next_number {
+        // O2: no sibling has an acked, undelivered number of an owned producer, so no gap remains.
+        if !is_owned {
             // O3: a client that retries at each sibling would otherwise move the token in circles.
             let missing = submission.messages.front().and_then(|message| {
                 self.find_missing_requirement(
