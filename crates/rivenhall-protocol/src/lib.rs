@@ -33,6 +33,7 @@ pub use membership::report::{
 pub use membership::shared::SharedCommittee;
 pub use membership::succession::{Acceptance, Justification, Succession, Vote};
 pub use replica::memory_scale::MemoryScale;
+pub use replica::retention::planning::{DataRates, DiskLimits, find_partition_point};
 pub use replica::{
     Blocker, BufferUsage, Freshness, MemberDiagnosis, ProducerProgress, Replica, Settings,
     Staleness, StatusView, format_nodes,

@@ -53,7 +53,7 @@ pub use file_system::{File, FileSystem, OsFileSystem};
 pub use file_system::{MemoryFileSystem, UnsyncedChange};
 pub use identity::Salt;
 pub use loss::prepare_store;
-pub use maintenance::Maintainer;
+pub use maintenance::{Maintainer, compute_min_volume_bytes, divide_budget};
 pub use pending_sync::{FinishedSync, PendingSync};
 pub use reader::{
     BatchVisitor, DeliveredBatch, FoundMessage, StoreReader, StoredBatch, Subscription,

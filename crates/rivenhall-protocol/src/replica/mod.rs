@@ -17,7 +17,7 @@ mod peers;
 mod probes;
 mod publish;
 mod recovery;
-mod retention;
+pub(crate) mod retention;
 mod settings;
 mod snapshots;
 mod status;

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use rivenhall_protocol::{DiskUsage, LogIndex};
+use rivenhall_protocol::{DiskUsage, Limits, LogIndex};
 
 use super::Maintainer;
 use crate::error::Result;
@@ -40,6 +40,24 @@ pub(crate) fn derive_segment_bytes(budget_bytes: u64, options: &StoreOptions) ->
         .clamp(budget_bytes / MAX_SEGMENT_COUNT, budget_bytes / MIN_SEGMENT_COUNT)
         .max(MIN_SEGMENT_BYTES);
     options.segment_bytes.min(1 << size_bytes.ilog2())
+}
+
+/// Returns the capacity before the reserve for checkpoints, and the segment size.
+pub fn divide_budget(budget_bytes: u64, options: &StoreOptions, limits: &Limits) -> (u64, u64) {
+    let segment_bytes = derive_segment_bytes(budget_bytes, options);
+    let reserve_bytes = RESERVED_SEGMENT_COUNT * segment_bytes
+        + compute_carry_reserve_bytes(budget_bytes, segment_bytes, limits);
+    (budget_bytes.saturating_sub(reserve_bytes), segment_bytes)
+}
+
+/// A carry file may copy a whole segment, and a batch above the segment size is a segment.
+fn compute_carry_reserve_bytes(budget_bytes: u64, segment_bytes: u64, limits: &Limits) -> u64 {
+    (limits.max_batch_bytes as u64).min(budget_bytes / MIN_BATCH_COUNT).max(segment_bytes)
+}
+
+/// The free space that gives a store `budget_bytes` under [`StoreOptions::VOLUME_BUDGET`].
+pub fn compute_min_volume_bytes(budget_bytes: u64) -> u64 {
+    budget_bytes.div_ceil(VOLUME_PERCENT).saturating_mul(100)
 }
 
 /// P7: after the budget is lowered, the reserve may be used up, or too small for the shards of a
@@ -104,13 +122,11 @@ impl Maintainer {
             StoreOptions::VOLUME_BUDGET => remaining_bytes / 100 * VOLUME_PERCENT,
             configured_bytes => configured_bytes.min(remaining_bytes),
         };
-        let segment_bytes = derive_segment_bytes(budget_bytes, &store.options);
+        let (capacity_bytes, segment_bytes) =
+            divide_budget(budget_bytes, &store.options, store.committee.max_limits());
         store.segment_bytes.store(segment_bytes, Ordering::Relaxed);
-        let capacity_bytes = budget_bytes.saturating_sub(
-            RESERVED_SEGMENT_COUNT * segment_bytes
-                + self.get_carry_reserve_bytes(budget_bytes)
-                + RESERVED_CHECKPOINT_COUNT * checkpoint_bytes,
-        );
+        let capacity_bytes =
+            capacity_bytes.saturating_sub(RESERVED_CHECKPOINT_COUNT * checkpoint_bytes);
         // P7. After the budget is lowered, a store must write before it can delete.
         if used_bytes <= capacity_bytes {
             let overdraft_bytes = self.overdraft.map_or(0, |it| it.size_bytes);
@@ -137,10 +153,9 @@ impl Maintainer {
         }
     }
 
-    /// A carry file may copy a whole segment, and a batch above the segment size is a segment.
     pub(super) fn get_carry_reserve_bytes(&self, budget_bytes: u64) -> u64 {
-        let batch_bytes = self.store.committee.max_limits().max_batch_bytes as u64;
-        batch_bytes.min(budget_bytes / MIN_BATCH_COUNT).max(self.store.get_segment_bytes())
+        let limits = self.store.committee.max_limits();
+        compute_carry_reserve_bytes(budget_bytes, self.store.get_segment_bytes(), limits)
     }
 }
 

@@ -32,6 +32,7 @@ use rivenhall_protocol::{DiskUsage, MaintenanceReport, MaintenanceRequest, PeerR
 
 use self::budget::Overdraft;
 pub(crate) use self::budget::derive_segment_bytes;
+pub use self::budget::{compute_min_volume_bytes, divide_budget};
 use self::checkpoints::Checkpoints;
 use self::compaction::Compaction;
 use self::cursors::CursorFile;

@@ -15,7 +15,7 @@ use crate::output::{format_table, print_line};
 
 /// Of a new committee. At 64 nodes, it gives a window of 91 MiB
 /// (`journal/decisions/sender-window.md`).
-const DEFAULT_MIN_DISK_BUDGET_BYTES: u64 = 4 << 30;
+pub(super) const DEFAULT_MIN_DISK_BUDGET_BYTES: u64 = 4 << 30;
 
 /// Assemble or inspect a committee file, or change a running committee
 #[derive(Subcommand)]

@@ -1,5 +1,6 @@
 //! The subcommands. Each module owns its arguments and its output.
 
+mod capacity;
 mod certificate;
 mod client;
 mod committee;
@@ -67,6 +68,7 @@ pub(crate) enum Command {
     Client(client::Command),
     #[command(subcommand)]
     Tls(tls::Command),
+    Capacity(capacity::Arguments),
     Completions(completions::Arguments),
 }
 
@@ -92,6 +94,7 @@ impl Command {
             Self::Keygen(command) => keygen::run(command),
             Self::Client(command) => client::run(command),
             Self::Tls(command) => tls::run(command),
+            Self::Capacity(arguments) => capacity::run(arguments),
             Self::Completions(arguments) => completions::run(arguments),
         }
     }

@@ -2,6 +2,7 @@
 
 mod archive;
 mod audit;
+mod capacity;
 mod certificate;
 mod cluster;
 mod committee;

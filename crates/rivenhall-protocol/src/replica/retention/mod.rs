@@ -5,6 +5,7 @@ mod absent_releases;
 mod cursors;
 pub(super) mod holders;
 mod overdraft;
+pub(crate) mod planning;
 mod producers;
 mod releases;
 pub(super) mod shares;

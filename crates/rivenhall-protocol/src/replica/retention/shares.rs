@@ -39,7 +39,7 @@ fn sum_held_bytes(report: &MaintenanceReport, committee: &Committee) -> BTreeMap
 }
 
 /// The limits that one measurement sets for every firm.
-struct FirmLimits {
+pub(super) struct FirmLimits {
     holdable_bytes: u64,
     /// One firm's part of the reserve.
     reserve_bytes: u64,
@@ -48,7 +48,7 @@ struct FirmLimits {
 }
 
 impl FirmLimits {
-    fn new(report: &MaintenanceReport, held_bytes: &BTreeMap<String, u64>) -> Self {
+    pub(super) fn new(report: &MaintenanceReport, held_bytes: &BTreeMap<String, u64>) -> Self {
         let holdable_bytes = report.disk.get_holdable_bytes();
         let reserve_bytes = holdable_bytes / RESERVE_DIVISOR / held_bytes.len() as u64;
         let unused_bytes = held_bytes.values().map(|&it| reserve_bytes.saturating_sub(it)).sum();
@@ -58,7 +58,7 @@ impl FirmLimits {
         Self { holdable_bytes, reserve_bytes, threshold_bytes }
     }
 
-    fn get_share_bytes(&self) -> u64 {
+    pub(super) fn get_share_bytes(&self) -> u64 {
         self.threshold_bytes.min(self.holdable_bytes / 100 * MAX_SHARE_PERCENT)
     }
 
