@@ -4,16 +4,15 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
-use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::config::NodeConfig;
 use crate::error::{NodeError, Result};
+use crate::file_versions::FILE_POLL_INTERVAL;
 use crate::node::Node;
 
-const FILE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Refused files are tried again after this many polls, because a certificate from an issuer whose
 /// clock is ahead becomes valid without a change.
 const RETRY_POLL_COUNT: u64 = 10;

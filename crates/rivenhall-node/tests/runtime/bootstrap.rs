@@ -93,17 +93,22 @@ async fn quorum_of_empty_nodes_starts_no_second_history() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn empty_node_of_another_committee_does_not_count() {
+async fn empty_node_with_another_committee_file_counts_only_once_that_is_corrected() {
     let cluster = generate_four_firms();
     let mut config = load_empty_node(&cluster, 0);
     let mut file = CommitteeFile::load(&config.committee).unwrap();
     file.limits.max_batch_messages -= 1;
     config.committee.set_extension("other");
     file.save(&config.committee).unwrap();
-    let _other_start = spawn_node(config);
-    let _starts = spawn_empty_nodes(&cluster, 1..NODE_COUNT);
+    let mut starts = spawn_empty_nodes(&cluster, 1..NODE_COUNT);
+    starts.push(spawn_node(config.clone()));
     for node in 1..NODE_COUNT {
         wait_until_only_awaiting(&cluster, node, 0).await;
     }
+    wait_until(async || TcpStream::connect(config.listen.http).await.is_ok()).await;
     assert_contains(send_http_get(&cluster, 0, "/readyz").await, "nodes [1, 2, 3] to report");
+
+    fs::copy(cluster.layout.committee_path(), config.committee).unwrap();
+    let _nodes = wait_until_ready(starts).await;
+    assert_eq!(list_recovery_counts(&cluster, 1).await, [0; 4]);
 }
