@@ -29,6 +29,7 @@ and [cost-of-fixes](measurements/cost-of-fixes.md) measures their fixes together
 | [replica-cost](decisions/replica-cost.md) | A work list of chains, running counts of votes, and the cost of lagging |
 | [log-writes](decisions/log-writes.md) | Coalesced commits; buffered writes by default |
 | [serial-syncs](decisions/serial-syncs.md) | On a slow device that is not busy, overlapping commits and a copy of the log's tail |
+| [orchestrator](decisions/orchestrator.md) | A first start only if all nodes are empty; one factor for all memory limits; polled certificates |
 | [log-index](decisions/log-index.md) | One immutable index per segment |
 | [retention](decisions/retention.md) | Retire, then delete; a budget that is spent, not checked |
 | [clock-steps](decisions/clock-steps.md) | Monotonic ages, and a wall clock that must be confirmed |
