@@ -154,7 +154,7 @@ impl Replica {
             batcher: Batcher::new(settings.max_queued_bytes, topology.has_relays()),
             tally: Tally::new(committee),
             postponement: Postponement::default(),
-            timing: TimingConfig::new(pacer.sustained_interval(), committee),
+            timing: TimingConfig::new(&pacer, committee),
             pacer,
             acker: Acker::default(),
             disseminator: Disseminator::new(topology),
@@ -689,6 +689,7 @@ impl Replica {
         let acks = self.state.committee().node_ids().map(|node| self.tally.get_newest_ack(node));
         self.pacer
             .measure_peer_interval(now, acks.map(|it| it.map_or(0, |it| it.statement.counter)));
+        self.timing = TimingConfig::new(&self.pacer, self.state.committee());
         self.timeout = Some(now + IDLE_TIMEOUT);
         if self.recovery.is_halted() {
             return;

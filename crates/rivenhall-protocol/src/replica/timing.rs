@@ -1,8 +1,10 @@
-//! The periods and timeouts of dissemination. All derive from the interval between acks under
-//! sustained load, and so from the committee's size. Those that await a peer add its round trip.
+//! The periods and timeouts of dissemination. All derive from the committee's interval between acks,
+//! which grows with its size and, above 64 nodes, with a common lack of CPU. Those that await a peer
+//! add its round trip.
 
 use std::time::Duration;
 
+use super::broadcast::pacer::Pacer;
 use crate::membership::committee::Committee;
 
 /// A peer can inflate its round trip, and must not prolong a timeout that way.
@@ -33,7 +35,15 @@ pub(crate) struct TimingConfig {
 }
 
 impl TimingConfig {
-    pub(super) fn new(ack_interval: Duration, committee: &Committee) -> Self {
+    pub(super) fn new(pacer: &Pacer, committee: &Committee) -> Self {
+        // Up to 64 nodes, longer timeouts delay repairs by more than the saved writes gain.
+        let ack_interval = match committee.period_factor() {
+            1 => pacer.sustained_interval(),
+            _ => pacer.get_committee_interval(),
+        };
+        // A stretch must not keep a lagging node from catching up in large steps.
+        let lag_unit =
+            pacer.sustained_interval().max(ack_interval / 4).max(Duration::from_millis(30));
         // Each tick costs a write per neighbor, and a large region has several hops.
         let tick =
             (ack_interval / 6).min(MAX_JITTER / 2).max(ack_interval / MAX_TICKS_PER_INTERVAL);
@@ -46,8 +56,8 @@ impl TimingConfig {
             // A node that keeps up has queues of one interval, which count as no input delay.
             response_timeout: MAX_JITTER.max(ack_interval) + 2 * tick,
             stall_timeout: MAX_JITTER + 3 * ack_interval,
-            max_live_lag: 50 * ack_interval.max(Duration::from_millis(30)),
-            lagging_ack_interval: 8 * ack_interval.max(Duration::from_millis(30)),
+            max_live_lag: 50 * lag_unit,
+            lagging_ack_interval: 8 * lag_unit,
         }
     }
 
@@ -61,7 +71,6 @@ impl TimingConfig {
 mod tests {
     use super::*;
     use crate::replica::Settings;
-    use crate::replica::broadcast::pacer::Pacer;
     use crate::{Member, SigningKey};
 
     #[test]
@@ -74,8 +83,9 @@ mod tests {
             };
             let members = (0..node_count).map(create_member).collect();
             let committee = Committee::new(members, Default::default()).unwrap();
-            let interval = Pacer::new(Settings::default(), node_count).sustained_interval();
-            let timing = TimingConfig::new(interval, &committee);
+            let pacer = Pacer::new(Settings::default(), node_count);
+            let (interval, timing) =
+                (pacer.sustained_interval(), TimingConfig::new(&pacer, &committee));
             // A hop is an announcement, a request and a response.
             assert!(timing.repair_delay > 3 * hop_count * timing.tick, "{timing:?}");
             assert!(timing.stall_timeout - timing.get_echo_delay() >= MAX_JITTER / 2, "{timing:?}");

@@ -55,6 +55,11 @@ const MAX_PEER_INTERVAL_RATIO: f64 = 1.25;
 const PEER_INTERVAL_PERIOD: Duration = Duration::from_millis(250);
 /// In a large committee, that period is extended to this many of the shortest intervals.
 const MIN_MEASURED_ACK_COUNT: u32 = 6;
+/// A measured interval counts with this factor, so that neither jitter nor a stretch of one node changes
+/// the periods of dissemination.
+const COMMITTEE_INTERVAL_RATIO: f64 = 0.75;
+/// Per measurement. One pause of this node's input must not multiply its timeouts.
+const MAX_COMMITTEE_INTERVAL_GROWTH: f64 = 1.5;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Pacer {
@@ -79,6 +84,9 @@ pub(crate) struct Pacer {
     ack_counters: Vec<u64>,
     measured_at: Duration,
     peer_interval: Option<Duration>,
+    /// Since `measured_at`.
+    own_ack_count: u32,
+    committee_interval: Duration,
 }
 
 impl Pacer {
@@ -104,6 +112,8 @@ impl Pacer {
             ack_counters: vec![0; node_count],
             measured_at: Duration::ZERO,
             peer_interval: None,
+            own_ack_count: 0,
+            committee_interval: Duration::ZERO,
         }
     }
 
@@ -141,10 +151,15 @@ impl Pacer {
         interval.max(self.min_ack_interval) + self.phase_step * u32::from(!self.is_load_sustained)
     }
 
-    /// The ack interval under sustained load, without the stretch. A starved node must not also repair
-    /// its gaps less often.
+    /// The ack interval under sustained load, without the stretch.
     pub(crate) fn sustained_interval(&self) -> Duration {
         self.settings.ack_interval.unwrap_or(self.sustained_interval)
+    }
+
+    /// The ack interval that is in force at most nodes, and at least the sustained one. A node that alone
+    /// is starved must not also repair its gaps less often.
+    pub(crate) fn get_committee_interval(&self) -> Duration {
+        self.settings.ack_interval.unwrap_or(self.committee_interval.max(self.sustained_interval))
     }
 
     /// The least time between commits, unless an output waits.
@@ -203,7 +218,13 @@ impl Pacer {
         };
         let mut counts = Vec::from_iter(counters.zip(&mut self.ack_counters).map(count_acks));
         let median_count = *counts.select_nth_unstable(self.ack_counters.len() / 2).1;
-        self.peer_interval = elapsed.checked_div(median_count.try_into().unwrap_or(u32::MAX));
+        let median_count = median_count.try_into().unwrap_or(u32::MAX);
+        self.peer_interval = elapsed.checked_div(median_count);
+        // A light load lowers all nodes' counts, so only their ratio shows that the peers have stretched.
+        let paced_time = elapsed.min(self.ack_interval() * std::mem::take(&mut self.own_ack_count));
+        let interval = self.compute_interval().max(paced_time / median_count.max(1));
+        self.committee_interval = (interval.mul_f64(COMMITTEE_INTERVAL_RATIO))
+            .min(self.get_committee_interval().mul_f64(MAX_COMMITTEE_INTERVAL_GROWTH));
     }
 
     /// Takes a token for an ack that this node has signed. The bucket can be overdrawn by its own
@@ -214,6 +235,7 @@ impl Pacer {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.acked_at, now));
         let deficit =
             (self.token_deficit - elapsed.div_duration_f64(token_duration)).max(0.0) + 1.0;
+        self.own_ack_count += 1;
         self.is_load_sustained = deficit > BURST_ACK_COUNT;
         self.token_deficit = deficit.min(2.0 * BURST_ACK_COUNT);
     }
@@ -354,6 +376,26 @@ mod tests {
             pacer.ack_interval().as_millis()
         };
         assert_eq!([1, 31, 33].map(stretch_ms), [25, 25, 250]);
+    }
+
+    #[test]
+    fn committee_interval_follows_a_common_stretch_and_neither_a_light_load_nor_one_late_node() {
+        let measure_interval_ms =
+            |(own_interval_ms, peer_interval_ms, lateness_ms): (u64, u64, u64)| {
+                let mut pacer = Pacer::new(Settings::default(), 64);
+                for now_ms in (0..10_000).step_by(5) {
+                    let now = Duration::from_millis(now_ms);
+                    pacer.measure_peer_interval(now, (0..64).map(|_| now_ms / peer_interval_ms));
+                    if now_ms % own_interval_ms == 0 {
+                        pacer.handle_timeout(now, Duration::from_millis(lateness_ms));
+                        pacer.handle_own_ack(now);
+                    }
+                }
+                pacer.get_committee_interval().as_millis()
+            };
+        assert_eq!([(30, 30, 0), (125, 125, 0), (35, 30, 100)].map(measure_interval_ms), [30; 3]);
+        let stretched_ms = [(125, 125, 100), (30, 125, 0)].map(measure_interval_ms);
+        assert!(stretched_ms.iter().all(|it| (90..=125).contains(it)), "{stretched_ms:?}");
     }
 
     #[test]

@@ -136,7 +136,7 @@ impl Disseminator {
     /// the rotating link has visited every peer.
     pub(super) fn activate(&mut self) {
         let node_count = self.overlay.topology.node_count();
-        self.remaining_round_count = node_count.clamp(2 * ROUNDS_PER_ROTATION, 64);
+        self.remaining_round_count = node_count.max(2 * ROUNDS_PER_ROTATION);
     }
 
     /// Takes a new connection to `peer`, or the end of one.
@@ -477,7 +477,7 @@ impl Disseminator {
         }
     }
 
-    /// Sends the versions of all acks to the partners, and to the next peers of the rotating link.
+    /// Sends the versions of all acks to the partners, and to the next peer of the rotating link.
     fn announce_acks(&mut self, view: View) {
         let (committee, own_node) = (view.state.committee(), view.state.node());
         let get_version = |signer| Some((signer, view.tally.get_newest_version(signer)?));
@@ -487,17 +487,18 @@ impl Disseminator {
         if !is_due(self.links.get_own_load()) {
             return;
         }
-        let count = committee.period_factor() as usize;
-        let offsets = self.rotation_offset..self.rotation_offset + count;
-        self.rotation_offset = offsets.end % committee.size();
         let rotating =
-            offsets.map(|it| NodeId(((own_node.index() + it) % committee.size()) as u16));
+            NodeId(((own_node.index() + self.rotation_offset) % committee.size()) as u16);
+        self.rotation_offset += 1;
         let partners = self
             .overlay
             .partners
             .iter()
             .filter(|&&it| self.overlay.topology.has_relays() && is_due(view.peers[it].load));
-        for peer in rotating.chain(partners.copied()).filter(|&peer| view.peers[peer].is_connected)
+        for peer in [rotating]
+            .into_iter()
+            .chain(partners.copied())
+            .filter(|&peer| view.peers[peer].is_connected)
         {
             let deadline =
                 self.links.get_write_time(peer, view).max(view.now + view.timing.get_echo_delay());

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::{MAX_ROUND_TRIP, Peer};
 
-/// Longer than the rotating link needs to bring every peer's report, up to 256 nodes.
+/// Longer than the rotating link needs to bring every peer's report, up to 128 nodes.
 const UPDATE_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
