@@ -98,6 +98,82 @@ fn r6_small_batches_enter_a_region_once_at_the_rank_of_their_sender() {
     assert_eq!(observations.list_cross_region_links(), [(0, 3)].into());
 }
 
+/// Node 0 sends a striped batch every 10 ms, in two regions of 6 nodes that are 100 ms apart. `get_delay`
+/// applies within a region. Returns the neighbors that node 0 has sent each height to, and the number
+/// of requests for batches across regions.
+fn run_striped_load(
+    prepare: impl FnOnce(&mut Cluster),
+    get_delay: impl Fn(Link, &PeerMessage) -> Option<Duration>,
+) -> (Vec<Vec<usize>>, usize) {
+    let regions = (0..12).map(|node| (node / 6).to_string()).collect();
+    let (batch_interval, ack_interval) = (Some(10 * MILLISECOND), Some(30 * MILLISECOND));
+    let settings = Settings { regions, batch_interval, ack_interval, ..Settings::default() };
+    let mut cluster = Cluster::with_settings(&Fixture::with_firms(12, 1), &settings);
+    cluster.run_for(7 * SECOND);
+    for (index, node) in cluster.nodes.iter_mut().enumerate() {
+        for peer in 0..12 {
+            let round_trip_ms = if usize::from(peer / 6) == index / 6 { 2 } else { 200 };
+            node.replica.handle_round_trip(NodeId(peer), round_trip_ms * MILLISECOND);
+        }
+    }
+    prepare(&mut cluster);
+    let payload = "x".repeat(STRIPED_BYTES);
+    let (mut receivers, mut fetch_count) = (vec![Vec::new(); 101], 0);
+    for number in 1..=100 {
+        if number <= 40 {
+            let message = create_message("p", number, &payload);
+            cluster.nodes[0].queue_messages(1, &[message], Cursor::default());
+            cluster.nodes[0].advance_replica();
+        }
+        cluster.run_with_network(10 * MILLISECOND, |source, destination, message| {
+            let is_local = source / 6 == destination / 6;
+            match message {
+                PeerMessage::Batch(batch) if source == 0 && is_local => {
+                    receivers[batch.header().height.0 as usize].push(destination);
+                }
+                PeerMessage::Fetch(Fetch { kind: FetchKind::Batches, .. }) if !is_local => {
+                    fetch_count += 1;
+                }
+                _ => {}
+            }
+            if is_local { get_delay((source, destination), message) } else { Some(SECOND / 10) }
+        });
+    }
+    assert_eq!(cluster.list_sequences(0)[6..], [40; 6]);
+    (receivers, fetch_count)
+}
+
+#[test]
+fn r6_batch_of_a_stalled_exit_is_pushed_to_the_next_before_another_region_requests_it() {
+    let drop_input = |(_, destination), _: &PeerMessage| (destination != 2).then_some(MILLISECOND);
+    let (receivers, fetch_count) = run_striped_load(|_| {}, drop_input);
+    // Any further copy is a response to node 2.
+    assert_eq!((&receivers[2][..2], receivers[10][0], fetch_count), (&[2, 3][..], 3, 0));
+}
+
+#[test]
+fn r6_signer_whose_own_input_is_late_repeats_no_push() {
+    let delay_input = |(_, destination), _: &PeerMessage| {
+        Some(if destination == 0 { 100 * MILLISECOND } else { MILLISECOND })
+    };
+    let (receivers, _) = run_striped_load(|_| {}, delay_input);
+    let is_own_exit = |height: usize| (height % 8).is_multiple_of(6);
+    assert!((1..=40).all(|it| is_own_exit(it) || receivers[it].len() == 1), "{receivers:?}");
+}
+
+/// Node 3 would take the batches for the copies of its subscription, and not forward them.
+#[test]
+fn r6_subscriber_of_a_stripe_does_not_replace_its_exit() {
+    let subscribe = |cluster: &mut Cluster| {
+        let subscriptions = vec![(Feed { signer: NodeId(0), lane: Lane::Stripe(2) }, true)];
+        let update = Box::new(LinkUpdate { subscriptions, ..LinkUpdate::default() });
+        cluster.nodes[0].handle_frame(3, &PeerMessage::Link(update));
+        cluster.nodes[0].replica.handle_disconnected(NodeId(2));
+    };
+    let (receivers, _) = run_striped_load(subscribe, |_, _| Some(MILLISECOND));
+    assert_eq!(receivers[2][..2], [4, 3]);
+}
+
 #[test]
 fn r6_large_batches_are_striped_over_all_ranks() {
     let mut load = Load::new(STRIPED_BYTES);

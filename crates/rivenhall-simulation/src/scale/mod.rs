@@ -63,9 +63,12 @@ pub struct ScaleRun {
     /// Each machine has between 1 - spread and 1 + spread times `--cores`
     #[arg(long, default_value_t = 0.0)]
     pub spread: f64,
-    /// Pauses of a machine per second, which last 25 ms on average. Every tenth machine has ten times as many
+    /// Pauses of a machine per second. Every tenth machine has ten times as many
     #[arg(long, default_value_t = 0.0)]
     pub pause_rate: f64,
+    /// Their mean duration
+    #[arg(long, default_value_t = 25.0)]
+    pub pause_ms: f64,
     /// Fixes the batch and ack intervals
     #[arg(long)]
     pub interval_ms: Option<u64>,

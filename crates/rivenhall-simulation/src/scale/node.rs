@@ -13,7 +13,6 @@ use crate::random::Random;
 
 const SYNC_US: u64 = 2000;
 const MAINTENANCE_US: u64 = 50_000;
-const MEAN_PAUSE_US: f64 = 25_000.0;
 const RETRY_DELAY_US: u64 = 200_000;
 const INPUT_QUEUE_LENGTH: usize = 1024;
 const MAX_GROUP_LENGTH: usize = 256;
@@ -194,7 +193,7 @@ impl Node {
         };
         let pause_rate = run.pause_rate * if self.index % 10 == 5 { 10.0 } else { 1.0 };
         if pause_rate > 0.0 && self.pause_random.random_bool(pause_rate * TICK_US as f64 / 1e6) {
-            let duration_us = MEAN_PAUSE_US * draw_wait(&mut self.pause_random);
+            let duration_us = 1000.0 * run.pause_ms * draw_wait(&mut self.pause_random);
             self.paused_until_us = self.paused_until_us.max(tick_us + duration_us as u64);
         }
         if self.core_count == 0.0 || tick_us < self.paused_until_us {

@@ -33,6 +33,8 @@ pub struct ScaleSample {
 pub struct ScaleReport {
     /// From the start of the load.
     pub samples: Vec<ScaleSample>,
+    /// Like [`ScaleSample::p99_ms`], of all seconds.
+    pub p99_ms: [u32; 4],
     /// The messages that some node had not confirmed at the end. They count with their age.
     pub incomplete_count: usize,
 }
@@ -152,6 +154,7 @@ impl Recorder {
         nodes: &[Node],
         run: &ScaleRun,
     ) -> ScaleReport {
+        let mut p99_ms = [0; 4];
         for (column, latencies_ms) in self.latencies_ms.iter().enumerate() {
             let mut seconds = vec![Vec::new(); self.samples.len()];
             let senders = nodes.iter().filter(is_measured);
@@ -162,16 +165,21 @@ impl Recorder {
                         .push(latency_ms.unwrap_or((end_us / 1000) as u32 - time_ms));
                 }
             }
-            for (sample, mut values_ms) in self.samples.iter_mut().zip(seconds) {
-                values_ms.sort_unstable();
-                sample.p99_ms[column] = *values_ms.get(values_ms.len() * 99 / 100).unwrap_or(&0);
+            p99_ms[column] = find_p99(seconds.concat());
+            for (sample, values_ms) in self.samples.iter_mut().zip(seconds) {
+                sample.p99_ms[column] = find_p99(values_ms);
             }
         }
         let count_incomplete =
             |node: &Node| node.publisher.times_ms.len() - self.latencies_ms[0][node.index].len();
         let incomplete_count = nodes.iter().filter(is_measured).map(count_incomplete).sum();
-        ScaleReport { samples: self.samples, incomplete_count }
+        ScaleReport { samples: self.samples, p99_ms, incomplete_count }
     }
+}
+
+fn find_p99(mut values: Vec<u32>) -> u32 {
+    values.sort_unstable();
+    *values.get(values.len() * 99 / 100).unwrap_or(&0)
 }
 
 fn subtract_arrays<const LENGTH: usize>(
@@ -206,6 +214,10 @@ impl fmt::Display for ScaleReport {
                 sample.received_ratios
             )?;
         }
-        writeln!(formatter, "{} messages are incomplete", self.incomplete_count)
+        let Self { p99_ms, incomplete_count, .. } = self;
+        writeln!(
+            formatter,
+            "p99 of all seconds {p99_ms:?}; {incomplete_count} messages are incomplete"
+        )
     }
 }

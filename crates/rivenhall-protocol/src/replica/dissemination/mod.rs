@@ -9,6 +9,7 @@ mod backlog;
 mod backoff;
 mod batch_puller;
 mod certificates;
+mod exit_monitor;
 mod links;
 mod load;
 mod offers;
@@ -294,6 +295,7 @@ impl Disseminator {
         for &(feed, is_subscribed) in &update.subscriptions {
             self.pusher.set_subscription(peer, feed, is_subscribed);
         }
+        self.pusher.exit_monitor.handle_announcements(peer, &update.batches, view);
         responder::answer_ack_requests(peer, &update.ack_requests, &mut self.links, view, outbox);
         self.ack_puller.handle_announcements(peer, &update.acks, &self.overlay, view);
         if !self.backlog.is_behind
@@ -376,6 +378,7 @@ impl Disseminator {
 
     pub(super) fn advance(&mut self, view: View, outbox: &mut Outbox) {
         self.refetcher.advance(&self.scheduler, view, outbox);
+        self.pusher.repeat_overdue_pushes(&self.overlay, &mut self.links, view, outbox);
         while let Some(message) = outbox.poll_own_message() {
             self.send_own_message(message, view, outbox);
         }
@@ -409,6 +412,7 @@ impl Disseminator {
         let tick_at = self.links.get_tick_time(view).max(view.now + view.timing.tick / 2);
         let timeouts = [
             self.links.get_timeout(),
+            self.pusher.exit_monitor.get_timeout(),
             self.refetcher.get_timeout(),
             (self.remaining_round_count > 0).then_some(self.next_round_at),
             self.has_pull_input.then_some(tick_at),

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::exit_monitor::ExitMonitor;
 use super::links::{Credit, Links};
 use super::overlay::Overlay;
 use super::subscriptions::is_served;
@@ -50,6 +51,7 @@ impl Item<'_> {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Pusher {
     subscribers: BTreeSet<(Feed, NodeId)>,
+    pub(super) exit_monitor: ExitMonitor,
 }
 
 /// The peers that get one item.
@@ -155,7 +157,7 @@ impl Pusher {
 
     /// `outgoing` sends `item`, which this node has just signed.
     pub(super) fn push_own_item(
-        &self,
+        &mut self,
         (item, outgoing): (Item, Outgoing),
         overlay: &Overlay,
         links: &mut Links,
@@ -166,12 +168,23 @@ impl Pusher {
         let has_exit = overlay.topology.has_relays() && is_sent_to_exit(feed, links.get_own_load());
         // A congested signer's own output delays its echoes, and as the exit it would send 14 times as much.
         let is_normal = links.get_own_load() == NodeLoad::Normal;
-        let mut exits =
-            overlay.list_exits(feed).filter(|&it| has_exit && (is_normal || it != feed.signer));
+        let is_usable = |&exit: &NodeId| match exit == feed.signer {
+            true => is_normal,
+            // A subscriber takes the batch for its own copy, unless it is the first exit.
+            false => {
+                !self.exit_monitor.is_skipped(exit, view.now)
+                    && (exit == overlay.get_first_exit(feed)
+                        || !self.subscribers.contains(&(feed, exit)))
+            }
+        };
+        let mut exits = overlay.list_exits(feed).filter(|it| has_exit && is_usable(it));
         let exit = select_relay(exits.clone(), links, view)
             .or_else(|| exits.find(|&it| links.can_push(it, view)));
         if let Some(exit) = exit.filter(|&exit| exit != feed.signer) {
             receivers.pushed.push(exit);
+            if let Item::Batch(batch) = item {
+                self.exit_monitor.insert_push((batch, &outgoing), exit, view.now);
+            }
         } else if feed.lane == Lane::Acks && !overlay.topology.has_relays() {
             // A newer ack replaces a queued one, so these need no credit.
             for peer in overlay.list_links() {
@@ -203,6 +216,20 @@ impl Pusher {
         }
     }
 
+    /// Pushes each own batch that its exit has not forwarded in time to the next one.
+    pub(super) fn repeat_overdue_pushes(
+        &mut self,
+        overlay: &Overlay,
+        links: &mut Links,
+        view: View,
+        outbox: &mut Outbox,
+    ) {
+        for push in self.exit_monitor.take_overdue(overlay.neighbors.len(), view) {
+            let item = (Item::Batch(&push.batch), push.outgoing);
+            self.push_own_item(item, overlay, links, view, outbox);
+        }
+    }
+
     /// `item` came from `source`, and must be new. `is_unrequested` is whether this node has neither
     /// pulled it nor subscribed to it.
     pub(super) fn forward_item(
@@ -224,6 +251,14 @@ impl Pusher {
             && (feed.lane == Lane::Acks && overlay.list_exits(feed).nth(1) == Some(own_node));
         if is_exit || is_backup_exit {
             receivers.add_entries(overlay, links, view);
+        }
+        // The signer compares its exits, so it has no use for the announcements of its only one.
+        if is_exit
+            && overlay.neighbors.len() > 1
+            && let Item::Batch(batch) = item
+        {
+            let write = links.schedule_write(source, links.get_tick_time(view));
+            write.announced_batches.push((batch.header().sender, batch.header().height));
         }
         let remote_count = receivers.pushed.len();
         // Only one node of a region pushes an item there, whatever liars send to the others.
