@@ -126,8 +126,9 @@ impl FreshnessTracker {
         } else {
             Some(Staleness::Behind)
         };
-        let check_deadline = (self.check.as_ref())
-            .map_or(Duration::MAX, |it| it.started_at + STALE_THRESHOLD + committee.repair_delay());
+        let check_deadline = (self.check.as_ref()).map_or(Duration::MAX, |it| {
+            it.started_at + STALE_THRESHOLD + self.prober.get_margin(committee)
+        });
         Freshness {
             staleness,
             verified_at: self.verified_at.min(self.prober.confirmed_at),
@@ -138,6 +139,7 @@ impl FreshnessTracker {
     pub(super) fn advance(
         &mut self,
         now: Duration,
+        ack_interval: Duration,
         tally: &Tally,
         state: &DurableState,
         outbox: &mut Outbox,
@@ -145,11 +147,12 @@ impl FreshnessTracker {
         if now < self.next_tick_at {
             return;
         }
+        self.prober.handle_interval(now, ack_interval);
         self.connections.values_mut().for_each(|connection| connection.age += TICK_INTERVAL);
         self.prober.handle_tick(now, self.connections.keys().copied(), state, outbox);
         self.next_tick_at = self.prober.next_probe_at.min(now + TICK_INTERVAL);
         self.update_stall(outbox.durable_index(), state.last_index());
-        self.finish_check(now, outbox, state.committee().repair_delay());
+        self.finish_check(now, outbox, self.prober.get_margin(state.committee()));
         let reporters = Vec::from_iter(self.list_reporters(state.committee()));
         let Some(spare_count) = (reporters.len() + usize::from(state.is_voter()))
             .checked_sub(state.committee().quorum())
@@ -192,12 +195,12 @@ impl FreshnessTracker {
         self.stalled_index = (durable_index < last_index).then_some(durable_index);
     }
 
-    fn finish_check(&mut self, now: Duration, outbox: &Outbox, repair_delay: Duration) {
+    fn finish_check(&mut self, now: Duration, outbox: &Outbox, margin: Duration) {
         let Some(check) = &self.check else { return };
         let duration = now - check.started_at;
-        self.is_caught_up &= duration < STALE_THRESHOLD + repair_delay;
+        self.is_caught_up &= duration < STALE_THRESHOLD + margin;
         if check.reached_index.is_some_and(|index| outbox.is_readable(index)) {
-            self.is_caught_up |= duration <= CURRENT_THRESHOLD;
+            self.is_caught_up |= duration <= CURRENT_THRESHOLD + margin / 2;
             self.verified_at = self.check.take().map(|check| check.started_at);
         }
     }

@@ -737,7 +737,7 @@ impl Replica {
         if self.recovery.can_sign() {
             self.freshness.prober.send_responses(now, &self.state, &mut self.outbox);
         }
-        self.freshness.advance(now, &self.tally, &self.state, &mut self.outbox);
+        self.freshness.advance(now, self.timing.round, &self.tally, &self.state, &mut self.outbox);
         if self.status_view().get_freshness().staleness.is_none() {
             self.snapshots.handle_current();
         }

@@ -14,7 +14,7 @@ use crate::state::DurableState;
 use crate::types::chain_vector::Position;
 use crate::{CheckRound, Committee, LogIndex, NodeId, PeerMessage, Probe};
 
-/// Up to 353 nodes. At 1,000 nodes it is 10 s.
+/// Without the margin. At 1,000 nodes it is 10 s.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// Their writes delay a single core by about 6 ms.
 const MAX_PROBES_PER_TICK: usize = 64;
@@ -22,6 +22,12 @@ const MAX_PROBES_PER_TICK: usize = 64;
 const MAX_CLOCK_SLEW_MS: u64 = 10;
 /// Between two prompt probes for clients.
 const MIN_DEMAND_INTERVAL: Duration = Duration::from_millis(500);
+/// The thresholds of C1 cover intervals between acks up to this.
+const MAX_COVERED_INTERVAL: Duration = Duration::from_millis(250);
+/// A longer one delays a delivery, its reports and the pulls between them by about this many times its excess.
+const INTERVALS_PER_CONFIRMATION: u32 = 8;
+/// The margin falls this much more slowly than time passes, so that responses at the old period stay recent.
+const MARGIN_DECAY_DIVISOR: u32 = 8;
 /// A confirmation of this age makes a node stale.
 const STALE_AGE: Duration = Duration::from_secs(5);
 /// One of at most this age ends that. The gap between the two prevents flapping.
@@ -64,15 +70,30 @@ pub(super) struct Prober {
     pub(super) confirmed_at: Option<Duration>,
     /// Whether `confirmed_at` is recent.
     pub(super) is_confirmed: bool,
-}
-
-fn get_interval(committee: &Committee) -> Duration {
-    PROBE_INTERVAL + committee.repair_delay()
+    /// What the committee's interval between acks adds to a confirmation, and when that was computed.
+    interval_delay: (Duration, Duration),
 }
 
 impl Prober {
     pub(super) fn new(nonce: u128) -> Self {
         Self { nonce, ..Self::default() }
+    }
+
+    /// `ack_interval` is that of most nodes. If they all lack CPU, each is seconds behind the others.
+    pub(super) fn handle_interval(&mut self, now: Duration, ack_interval: Duration) {
+        let (delay, computed_at) = self.interval_delay;
+        let decayed = delay.saturating_sub((now - computed_at) / MARGIN_DECAY_DIVISOR);
+        let excess = ack_interval.saturating_sub(MAX_COVERED_INTERVAL);
+        self.interval_delay = (decayed.max(INTERVALS_PER_CONFIRMATION * excess), now);
+    }
+
+    /// What the committee's size or its interval adds to the periods and thresholds of C1, in whole seconds.
+    pub(super) fn get_margin(&self, committee: &Committee) -> Duration {
+        committee.repair_delay().max(Duration::from_secs(self.interval_delay.0.as_secs()))
+    }
+
+    fn get_interval(&self, committee: &Committee) -> Duration {
+        PROBE_INTERVAL + self.get_margin(committee)
     }
 
     pub(super) fn handle_connected(&mut self, peer: NodeId) {
@@ -97,7 +118,8 @@ impl Prober {
                     // A client's answer rests on no peer's clock, so no hold time carries a response past its call.
                     let is_before_demand =
                         self.is_requested || Some(requested_at) < self.demanded_at;
-                    let max_hold_time = 2 * get_interval(committee) * u32::from(!is_before_demand);
+                    let max_hold_time =
+                        2 * self.get_interval(committee) * u32::from(!is_before_demand);
                     // A client may ask later in this step, at the same `now`.
                     let age = (now - requested_at).saturating_sub(Duration::from_micros(1));
                     let sent_at = requested_at + hold_time.min(max_hold_time).min(age);
@@ -144,25 +166,25 @@ impl Prober {
     ) {
         let committee = state.committee();
         let round = CheckRound { nonce: self.nonce, index: now.as_micros() as u64 };
-        if self.is_requested
-            && self.demanded_at.is_none_or(|time| now >= time + MIN_DEMAND_INTERVAL)
-        {
+        let interval = self.get_interval(committee);
+        // All waiting clients share a probe. In a saturated committee, more would only delay its responses.
+        let demand_interval =
+            MIN_DEMAND_INTERVAL + self.get_margin(committee) - committee.repair_delay();
+        if self.is_requested && self.demanded_at.is_none_or(|time| now >= time + demand_interval) {
             (self.demanded_at, self.is_requested) = (Some(now), false);
             self.due_peers.extend(connected_peers.clone());
         }
         // After a partition, two intervals would pass before a deferred request had its response.
         if !self.is_confirmed && now >= self.next_retry_at {
-            self.next_retry_at = now + get_interval(committee) / 4;
+            self.next_retry_at = now + interval / 4;
             let is_silent = |peer: &NodeId| {
-                self.peers
-                    .get(peer)
-                    .is_some_and(|it| now > it.received_at + 2 * get_interval(committee))
+                self.peers.get(peer).is_some_and(|it| now > it.received_at + 2 * interval)
             };
             self.due_peers.extend(connected_peers.clone().filter(is_silent));
         }
         if now >= self.next_probe_at {
             // With synchronized wall clocks, the probes of a whole region wake an idle node once.
-            let interval_ms = get_interval(committee).as_millis() as u64;
+            let interval_ms = interval.as_millis() as u64;
             let phase_ms = self.unix_ms.map_or(0, |unix_ms| unix_ms % interval_ms);
             let is_early = phase_ms > interval_ms - MAX_CLOCK_SLEW_MS;
             let delay_ms = interval_ms * (1 + u64::from(is_early)) - phase_ms;
@@ -172,7 +194,7 @@ impl Prober {
             self.unprobed_peers.rotate_left(first_index);
         }
         // All nodes probe at the same time, so a long interval has smaller bursts: 25 at 1,000 nodes.
-        let burst_ratio = (2 * PROBE_INTERVAL).div_duration_f64(get_interval(committee)).min(1.0);
+        let burst_ratio = (2 * PROBE_INTERVAL).div_duration_f64(interval).min(1.0);
         let probe_count = (MAX_PROBES_PER_TICK as f64 * burst_ratio).ceil() as usize;
         let first_index = self.unprobed_peers.len().saturating_sub(probe_count);
         for peer in self.unprobed_peers.split_off(first_index) {
@@ -204,9 +226,9 @@ impl Prober {
 
     /// Until when `confirmed_at` is recent.
     pub(super) fn get_expiry(&self, committee: &Committee) -> Option<Duration> {
-        let max_age =
-            if self.is_confirmed { STALE_AGE + committee.repair_delay() } else { CURRENT_AGE };
-        Some(self.confirmed_at? + max_age + committee.repair_delay())
+        let margin = self.get_margin(committee);
+        let max_age = if self.is_confirmed { STALE_AGE + margin } else { CURRENT_AGE };
+        Some(self.confirmed_at? + max_age + margin)
     }
 
     /// D1: a time that `f+1` peers' clocks had not passed, so that liars alone cannot lower it.

@@ -272,3 +272,40 @@ fn c1_node_that_has_lost_its_disk_is_not_current_with_only_q_minus_1_peers() {
     node.replica.handle_connected(NodeId(1));
     assert_eq!(find_staleness_after(&mut node, SECOND), None);
 }
+
+/// As in a saturated committee, a delivery and its reports take several seconds at every node.
+#[test]
+fn c1_thresholds_grow_with_the_interval_between_acks() {
+    for (interval, expected) in [(SECOND / 4, Some(Staleness::Behind)), (SECOND, None)] {
+        let fixture = Fixture::new();
+        let settings = Settings { ack_interval: Some(interval), ..Settings::default() };
+        let (mut node, chain) =
+            (Node::with_settings(&fixture, 0, settings), fixture.create_chain(1, 9, "a"));
+        for height in 2..=4 {
+            report_batches(&fixture, &mut node, &[1, 2, 3], &chain[..height]);
+            node.receive_certified_batches(&chain[..height - 1]);
+            node.run_for(5 * SECOND / 2);
+        }
+        assert_eq!(find_staleness_after(&mut node, Duration::ZERO), expected, "{interval:?}");
+    }
+}
+
+#[test]
+fn c1_clients_share_one_probe_for_longer_at_a_long_interval() {
+    let count_probes = |interval| {
+        let settings = Settings { ack_interval: Some(interval), ..Settings::default() };
+        let mut node = Node::with_settings(&Fixture::new(), 0, settings);
+        node.run_for(SECOND);
+        (node.has_scripted_checks, node.sent) = (false, Vec::new());
+        for _ in 0..30 {
+            node.replica.request_probe();
+            node.run_for(SECOND / 10);
+        }
+        let is_prompt = |peer, message: &PeerMessage| {
+            (peer == Some(1) && matches!(message, PeerMessage::Probe(Probe::Request(_))))
+                .then_some(())
+        };
+        node.filter_sent(is_prompt).len()
+    };
+    assert_eq!([SECOND / 4, SECOND].map(count_probes), [6, 1]);
+}
