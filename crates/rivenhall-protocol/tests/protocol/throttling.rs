@@ -166,6 +166,28 @@ fn c2_small_lag_of_one_node_does_not_slow_growth_of_all_firms() {
     );
 }
 
+/// Node 0 has a third of the usual load, and sends too little while node 2 triples its rate.
+#[test]
+fn c2_firm_may_drain_what_an_overload_has_held_back_and_no_more() {
+    let mut load = Load::with_history(2, [100, 0, 200]);
+    for _ in 0..3 {
+        load.run_second([150, 0, 600], Duration::ZERO);
+    }
+    let rates = [400, 0, 200];
+    let drain_rates = [(); 4].map(|()| load.run_second(rates, SMALL_LAG)[0]);
+    assert!(drain_rates[0] >= 380 && drain_rates[3] < 200, "{drain_rates:?}");
+}
+
+#[test]
+fn c2_firm_that_pauses_under_a_normal_load_saves_nothing_up() {
+    let mut load = Load::with_history(2, [100, 0, 200]);
+    for _ in 0..6 {
+        load.run_second([0, 0, 200], Duration::ZERO);
+    }
+    let [rate, ..] = load.run_second([400, 0, 200], SMALL_LAG);
+    assert!(rate < 300, "{rate}");
+}
+
 #[test]
 fn c2_flood_reaches_its_full_rate_while_no_node_lags() {
     let (mut load, rates) = (Load::with_history(2, [50, 0, 250]), [300, 0, 250]);

@@ -360,7 +360,7 @@ impl Batcher {
         outbox: &mut Outbox,
     ) {
         let split_bytes = self.choose_split_bytes(state);
-        let window_bytes = pacer.throttle.get_usable_window_bytes(state.committee());
+        let window_bytes = pacer.throttle.get_usable_window_bytes(state);
         loop {
             let mut draft = Draft::new(state, outage.clone(), self.is_log_complete);
             draft.limit_body(outbox.space.get_publishable_bytes(state));

@@ -35,6 +35,8 @@ pub(super) struct Load {
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct FloodLimit {
     pub(super) usual_rate: f64,
+    /// The cost that an overload has held back, if this firm grew like the others. Its drain is no flood.
+    deferred_cost: f64,
     max_rate: f64,
     /// Zero unless the firm floods.
     remaining_lifetime: Duration,
@@ -53,7 +55,10 @@ impl FloodLimit {
         let is_above_guarantee = total_rate > guaranteed_rate;
         let was_flooding = self.get_max_rate().is_some();
         // The total limit raises the shares of the firms that it does not slow.
-        let is_excessive = rate > allowed_rate && (is_throttled || !load.is_total_limited);
+        let is_excessive = rate > allowed_rate
+            && (is_throttled || !load.is_total_limited)
+            && self.deferred_cost == 0.0;
+        self.update_deferred_cost(rate, load);
         let is_flooding = (is_above_guarantee && is_excessive) || (was_flooding && is_throttled);
         self.remaining_lifetime = if is_flooding {
             LIMIT_LIFETIME
@@ -79,5 +84,17 @@ impl FloodLimit {
             (true, true) => usual_share * total_rate,
         };
         update_average(&mut self.usual_rate, rate.min(max_sample), elapsed, USUAL_RATE_PERIOD);
+    }
+
+    fn update_deferred_cost(&mut self, rate: f64, load: Load) {
+        let other_rate = load.total_rate - rate;
+        let growth = other_rate / (load.usual_total_rate - self.usual_rate).max(1.0);
+        let expected_rate = self.usual_rate * growth;
+        // A firm that pauses under a normal load saves nothing up.
+        if rate > expected_rate || other_rate + expected_rate > load.guaranteed_rate {
+            let cost = (expected_rate - rate) * load.elapsed.as_secs_f64();
+            self.deferred_cost = (self.deferred_cost + cost).max(0.0);
+        }
+        update_average(&mut self.deferred_cost, 0.0, load.elapsed, USUAL_RATE_PERIOD);
     }
 }

@@ -15,6 +15,7 @@
 //! | All firms, by max-min fairness | The mean lag of all nodes reaches 500 ms, or 150 ms with one region | What holds it there | The guaranteed rate |
 //!
 //! A firm that raises its share over minutes does not flood.
+//! Nor does one that drains what an overload of the committee has held back.
 
 mod flood;
 mod reports;
@@ -23,7 +24,6 @@ use std::time::Duration;
 
 use self::flood::{FloodLimit, Load};
 use self::reports::LagReports;
-use crate::membership::committee::Committee;
 use crate::replica::Settings;
 use crate::replica::outbox::Outbox;
 use crate::state::{DurableState, compute_cost};
@@ -53,6 +53,8 @@ const LOCAL_TARGET_MEAN_LAG: Duration = Duration::from_millis(150);
 const FEEDBACK_DELAY: Duration = Duration::from_millis(400);
 /// The time constant of [`TotalLimit::mean_rate`].
 const MEAN_RATE_PERIOD: Duration = Duration::from_secs(1);
+/// In a common overload, a sender gets more than the base window from this multiple of the mean rate on.
+const MEAN_RATES_PER_BASE_WINDOW: f64 = 4.0;
 /// How much of its rate an idle chain can save up.
 const BURST_DURATION: Duration = Duration::from_millis(150);
 
@@ -81,6 +83,8 @@ pub(crate) struct Throttle {
     flows: Vec<Flow>,
     /// In the order of [`list_firms`].
     flood_limits: Vec<FloodLimit>,
+    /// That of this node's firm.
+    own_usual_share: f64,
     total_limit: Option<TotalLimit>,
     has_limit: bool,
     reports: LagReports,
@@ -101,6 +105,7 @@ impl Throttle {
             target_mean_lag: if has_regions { TARGET_MEAN_LAG } else { LOCAL_TARGET_MEAN_LAG },
             flows: vec![Flow::NEW; node_count],
             flood_limits: Vec::new(),
+            own_usual_share: 0.0,
             total_limit: None,
             has_limit: false,
             reports: LagReports::default(),
@@ -144,11 +149,15 @@ impl Throttle {
     /// B2: how much of its window this node uses. While more than `f` nodes lag, deliveries are slow
     /// because of queues, which a larger window would only extend
     /// (`journal/decisions/sender-window.md`).
-    pub(crate) fn get_usable_window_bytes(&self, committee: &Committee) -> usize {
-        if self.reports.count_lagging_nodes() > committee.max_faulty() {
-            return committee.get_base_window_bytes();
+    /// Equal windows would then leave the whole backlog to the busiest firm.
+    pub(crate) fn get_usable_window_bytes(&self, state: &DurableState) -> usize {
+        let committee = state.committee();
+        if self.reports.count_lagging_nodes() <= committee.max_faulty() {
+            return committee.get_window_bytes();
         }
-        committee.get_window_bytes()
+        let factor = self.own_usual_share * committee.size() as f64 / MEAN_RATES_PER_BASE_WINDOW;
+        let window_bytes = committee.get_base_window_bytes() as f64 * factor.max(1.0);
+        committee.get_window_bytes().min(window_bytes as usize)
     }
 
     /// The node whose lag has recently slowed a chain.
@@ -250,6 +259,9 @@ impl Throttle {
             let rate = chains.iter().map(|chain| self.flows[chain.index()].rate).sum();
             let is_throttled = chains.iter().any(|&chain| self.is_throttled(chain, state));
             self.flood_limits[index].advance(rate, is_throttled, load);
+            if chains.contains(&state.node()) {
+                self.own_usual_share = self.flood_limits[index].usual_rate / load.usual_total_rate;
+            }
         }
     }
 
