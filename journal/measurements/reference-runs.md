@@ -198,9 +198,15 @@ the first null run, so the limit comes from one at the end.
 The receipts' p99 was 660 and 597 ms around the two changes, against 506 to 773 ms in that run's other phases. The burst had 20 refusals `OVERLOADED`, and the run with liars 17.
 The burst's load was complete 1.6 s after its end, which was 20 s after the burst. No node exceeded 753 MiB.
 
-## What stands in the way
+### What stood in the way after set 6
 
 1. **Messages that wait before their batch.** They add up to 250 ms to everyone's p99. They also fit the burst's 9 s after the receipts' median has recovered.
 2. **A starved machine.** The node's [cost](../decisions/catch-up-cost.md) has hardly fallen, so a machine that loses 2.4 cores for long would still fall behind, as in set 5.
    Beside 21 liars every quorum needs it.
 3. **Disks that stall for over 2.5 s,** which is what B11's 256 MiB cover at this load.
+
+## Set 7: the release candidate
+
+1. In three alternating rounds with the null broadcast and 5fc7d67, is the last subscriber within twice the limit and half of 5fc7d67?
+2. Does the second push of an overdue batch remove the tail at the median subscriber?
+3. Where does each fault case stand: the burst, loss, liars, a node or a region away, and 5,000 producers?
