@@ -411,6 +411,22 @@ fn o5_node_that_is_behind_or_paused_takes_nothing_over() {
     assert_eq!(count_takeovers(&cluster.nodes[1]), 0);
 }
 
+/// An idle sibling has no reason to send, so its silence counts only from the request.
+#[test]
+fn o5_silence_counts_from_the_first_delivery_that_the_sibling_has_not_acked() {
+    for (has_load, expected_count) in [(false, 0), (true, 1)] {
+        let mut cluster = create_cluster(4, 2);
+        if has_load {
+            cluster.nodes[2].submit_numbers(1, 1..=1, "c");
+        }
+        run_without(&mut cluster, 0, SECOND);
+        assert_eq!(count_takeovers(&cluster.nodes[1]), 0);
+        cluster.nodes[1].submit_numbers(1, 2..=2, "b");
+        run_without(&mut cluster, 0, SECOND / 5);
+        assert_eq!(count_takeovers(&cluster.nodes[1]), expected_count);
+    }
+}
+
 /// Node 0 stalls for 1.5 s at a time, and a client moves back and forth with each stall.
 #[test]
 fn o5_timeouts_double_so_that_a_starved_sibling_causes_no_series_of_takeovers() {

@@ -11,7 +11,7 @@
 //!
 //! | Cause | Time |
 //! |---|---|
-//! | The chain owns a requested token, and its node sends nothing | 500 ms |
+//! | The chain owns a requested token, and its node sends nothing | 500 ms, from the request or from an earlier delivery that it has not acked |
 //! | The chain owns a requested token, and does not transfer it | 5 s. Beyond those, the timer pauses between requests, for up to a minute |
 //! | The chain is forked | 500 ms |
 //! | An announced incarnation has no delivered opening, and unless the chain is forked or removed, none that this node or `f+1` have acked | 2 s |
@@ -78,6 +78,8 @@ impl Cause {
 pub(super) struct Trigger {
     /// With the time for which it has lasted.
     cause: Option<(Cause, Duration)>,
+    /// For how long the chain's node has been in this [`Cause::Silence`] while it owed an ack.
+    silence: Option<(Cause, Duration)>,
     /// For how long the chain has kept a requested token, whatever else its node has done.
     withheld_duration: Duration,
     /// The token that `withheld_duration` has last counted.
@@ -108,6 +110,7 @@ impl Trigger {
             None if self.is_transfer_overdue(chain, demand.now, state) => {}
             None => self.withheld_duration = Duration::ZERO,
         }
+        self.update_silence(chain, elapsed, demand, state);
         let Some(cause) = find_cause(chain, demand, state) else {
             self.cause = None;
             return false;
@@ -118,6 +121,9 @@ impl Trigger {
         }
         let previous = self.cause.filter(|(it, _)| *it == cause && can_judge(chain, demand, state));
         let duration = previous.map_or(Duration::ZERO, |(_, duration)| duration + elapsed);
+        // A client has already waited before it fails over, and the node has been silent meanwhile.
+        let silence = self.silence.filter(|(it, _)| *it == cause);
+        let duration = silence.map_or(duration, |(_, it)| it.max(duration));
         let has_backoff = chain != state.node()
             && match cause {
                 // More time cannot help a dead node.
@@ -142,13 +148,29 @@ impl Trigger {
             || self.withheld_duration >= transfer_timeout + input_delay)
             && can_judge(chain, demand, state);
         if is_due {
-            self.withheld_duration = Duration::ZERO;
+            (self.withheld_duration, self.silence) = (Duration::ZERO, None);
         }
         self.cause = (!is_due).then_some((cause, duration));
         if is_due && has_backoff {
             self.backoff_exponent = MAX_BACKOFF_EXPONENT.min(self.backoff_exponent + 1);
         }
         is_due
+    }
+
+    fn update_silence(
+        &mut self,
+        chain: NodeId,
+        elapsed: Duration,
+        demand: &Demand,
+        state: &DurableState,
+    ) {
+        let silence = get_silence(chain, demand);
+        let acked_heights = demand.tally.get_acked_heights(chain).iter();
+        let owes_ack =
+            state.delivered_heights().zip(acked_heights).any(|(own, &acked)| acked < own);
+        let previous = self.silence.filter(|(it, _)| *it == silence);
+        let duration = previous.map_or(Duration::ZERO, |(_, duration)| duration + elapsed);
+        self.silence = (owes_ack && demand.is_current).then_some((silence, duration));
     }
 
     /// Whether `chain` still owns a token that it has withheld for `TRANSFER_TIMEOUT`. The timer then
@@ -191,6 +213,11 @@ fn is_opened(chain: NodeId, incarnation: Incarnation, tally: &Tally, state: &Dur
             > state.committee().max_faulty()
 }
 
+fn get_silence(node: NodeId, demand: &Demand) -> Cause {
+    let counter = demand.tally.get_newest_ack(node).map_or(0, |ack| ack.statement.counter);
+    Cause::Silence(demand.peers.get_last_received_time(node), counter)
+}
+
 fn find_cause(node: NodeId, demand: &Demand, state: &DurableState) -> Option<Cause> {
     let (chain, incarnation) = (state.get_chain(node), state.get_highest_incarnation(node));
     let is_overdue = chain.delivered_tip().incarnation < incarnation;
@@ -219,8 +246,7 @@ fn find_cause(node: NodeId, demand: &Demand, state: &DurableState) -> Option<Cau
     } else if state.is_cut_missing(node) {
         Some(Cause::MissingCut(chain.delivered_height().0))
     } else if demand.awaited_owners.contains_key(&node) {
-        let counter = demand.tally.get_newest_ack(node).map_or(0, |ack| ack.statement.counter);
-        Some(Cause::Silence(demand.peers.get_last_received_time(node), counter))
+        Some(get_silence(node, demand))
     } else {
         (demand.holder == Some(node)).then(|| Cause::Holding(chain.delivered_height().0))
     }
