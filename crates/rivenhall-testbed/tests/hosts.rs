@@ -161,6 +161,11 @@ fn merged_report_sets_the_stages_and_machine_time_beside_the_limit() {
         list_values("machine_time", "activity").contains(&"Node threads: log".into()),
         "{phase}"
     );
+    let tail_shares = list_values("senders", "tail_share");
+    assert!((tail_shares.iter().map(|it| it.as_f64().unwrap()).sum::<f64>() - 1.0).abs() < 1e-9);
+    let sender = &phase["senders"][0];
+    assert!(sender["before_batch"]["sample_count"].as_u64() > Some(0), "{sender}");
+    assert!(sender["after_batch"]["p50_ms"].as_f64() > Some(0.0), "{sender}");
     let p99s_ms =
         ["median", "p90", "max"].map(|key| phase["subscriber_p99_ms"][key].as_f64().unwrap());
     assert!(p99s_ms[0] > 0.0 && p99s_ms.is_sorted(), "{p99s_ms:?}");

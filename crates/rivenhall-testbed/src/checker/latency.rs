@@ -4,6 +4,7 @@
 //! index and offer number. The completion maximum also comes from the sample within a second of an
 //! outage, or if subscribers x producers x seconds exceeds 4 million.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::Serialize;
@@ -11,7 +12,7 @@ use serde::Serialize;
 use super::outage::{Availability, Outage};
 use super::plan::Plan;
 use super::publisher::{PublisherSummary, Sample, SampleOutcome};
-use super::subscriber::SubscriberSummary;
+use super::subscriber::{BATCH_DELAY_STRIDE, SubscriberSummary};
 
 /// The resolution of latency over time.
 pub(super) const WINDOW_US: u64 = 1_000_000;
@@ -73,12 +74,25 @@ pub struct SubscriberLatency {
     pub p99_ms_by_second: Vec<f64>,
 }
 
+/// The time from the intended send to the median subscriber, for the publishers of one node.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct SenderLatency {
+    pub node: usize,
+    /// Its part of the slowest 1% of all senders' messages.
+    pub tail_share: f64,
+    pub delivery: Percentiles,
+    /// The time in the client, on the way to the node and in its queue, by the timestamp of the batch.
+    pub before_batch: Percentiles,
+    pub after_batch: Percentiles,
+}
+
 pub(super) struct Latency {
     pub overall: PeriodLatency,
     pub phases: Vec<PeriodLatency>,
     pub windows: Vec<PeriodLatency>,
     pub flood_phases: Vec<PeriodLatency>,
     pub subscribers: Vec<SubscriberLatency>,
+    pub senders: Vec<Vec<SenderLatency>>,
     pub current_times_us: Vec<u64>,
 }
 
@@ -115,6 +129,9 @@ pub(super) fn measure_latency(
     Latency {
         overall: summarize_period(0..end_us),
         subscribers: subscribers.iter().map(summarize_subscriber).collect(),
+        senders: (phases_us.clone())
+            .map(|phase| timeline.summarize_senders(plan, subscribers, phase))
+            .collect(),
         phases: phases_us.clone().map(summarize_period).collect(),
         flood_phases: phases_us.map(|phase| flood_timeline.summarize_period(phase)).collect(),
         windows: windows_us.map(summarize_period).collect(),
@@ -164,6 +181,24 @@ impl SampledMessage {
         let received = subscriber.producers.get(self.producer as usize).zip(self.delivery_index);
         let latency = received.and_then(|(received, index)| received.latencies.get(index));
         latency.map_or(NEVER_US, |latency| self.sample.send_time_us + latency.to_microseconds())
+    }
+
+    /// The latency at the median subscriber, and its part before the batch if that was recorded.
+    fn split_latency_us(&self, subscribers: &[&SubscriberSummary]) -> Option<(u64, Option<u64>)> {
+        let mut times_us =
+            Vec::from_iter(subscribers.iter().map(|summary| self.get_receive_time_us(summary)));
+        let median_index = times_us.len().checked_sub(1)? / 2;
+        let time_us =
+            Some(*times_us.select_nth_unstable(median_index).1).filter(|&it| it != NEVER_US)?;
+        let batch_delay = subscribers.iter().find_map(|summary| {
+            let index = self.delivery_index.filter(|it| it.is_multiple_of(BATCH_DELAY_STRIDE))?;
+            summary
+                .producers
+                .get(self.producer as usize)?
+                .batch_delays
+                .get(index / BATCH_DELAY_STRIDE)
+        });
+        Some((time_us - self.sample.send_time_us, batch_delay.map(|it| it.to_microseconds())))
     }
 
     /// If every subscriber had an outage, all count, and so does the sender: a failure of the whole
@@ -279,6 +314,39 @@ impl<'a> Timeline<'a> {
         let latencies_ms = counted
             .map(|entry| entry.compute_latency_ms(entry.message.get_receive_time_us(summary)));
         Percentiles::from_latencies(latencies_ms.collect())
+    }
+
+    /// In descending order of `tail_share`.
+    fn summarize_senders(
+        &self,
+        plan: &Plan,
+        subscribers: &[&SubscriberSummary],
+        period_us: Range<u64>,
+    ) -> Vec<SenderLatency> {
+        let mut latencies_ms = BTreeMap::<usize, [Vec<f64>; 3]>::new();
+        let to_ms = |time_us: u64| time_us as f64 / 1e3;
+        for Measurement { message, is_counted, .. } in self.find_sent_messages(period_us) {
+            if *is_counted && let Some((total_us, delay_us)) = message.split_latency_us(subscribers)
+            {
+                let [totals, before, after] =
+                    latencies_ms.entry(plan.get_home_node(message.producer)).or_default();
+                totals.push(to_ms(total_us));
+                before.extend(delay_us.map(to_ms));
+                after.extend(delay_us.map(|it| to_ms(total_us.saturating_sub(it))));
+            }
+        }
+        let totals_ms = Vec::from_iter(latencies_ms.values().flat_map(|it| it[0].clone()));
+        let p99_ms = Percentiles::from_latencies(totals_ms.clone()).p99_ms;
+        let count_tail =
+            |values_ms: &[f64]| values_ms.iter().filter(|&&it| it >= p99_ms).count() as f64;
+        let tail_count = count_tail(&totals_ms);
+        let mut senders = Vec::from_iter(latencies_ms.into_iter().map(|(node, parts)| {
+            let tail_share = count_tail(&parts[0]) / tail_count;
+            let [delivery, before_batch, after_batch] = parts.map(Percentiles::from_latencies);
+            SenderLatency { node, tail_share, delivery, before_batch, after_batch }
+        }));
+        senders.sort_by(|left, right| right.tail_share.total_cmp(&left.tail_share));
+        senders
     }
 
     fn summarize_period(&self, Range { start, end }: Range<u64>) -> PeriodLatency {

@@ -36,7 +36,7 @@ mod verdict;
 mod violation;
 
 pub use histogram::LatencyHistogram;
-pub use latency::{LatencyOptions, Percentiles, PeriodLatency, SubscriberLatency};
+pub use latency::{LatencyOptions, Percentiles, PeriodLatency, SenderLatency, SubscriberLatency};
 pub use outage::Outage;
 pub use payload::{CausalPast, Instruction, MIN_PAYLOAD_BYTES, Position};
 pub use plan::Plan;

@@ -1,5 +1,7 @@
 //! Checks one subscriber's stream as it arrives: integrity, uniqueness and order.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::chain_digest::{ChainDigest, SetDigest};
@@ -9,6 +11,9 @@ use super::latency::WINDOW_US;
 use super::payload::{CausalPast, Envelope, Header, Instruction, Position, decode_payload};
 use super::plan::{Plan, Sampler};
 use super::violation::{Promise, ViolationLog};
+
+/// Keeps the record of the busiest machine small.
+pub(super) const BATCH_DELAY_STRIDE: usize = 4;
 
 /// A message as the subscription presented it.
 #[derive(Clone, Copy, Debug)]
@@ -20,6 +25,8 @@ pub struct Received<'a> {
     pub producer_sequence: u64,
     pub subject: &'a str,
     pub payload: &'a [u8],
+    /// The time since the timestamp of its batch, by this machine's wall clock.
+    pub batch_age_us: u64,
 }
 
 impl Received<'_> {
@@ -45,6 +52,8 @@ pub(super) struct ProducerSummary {
     pub digest: SetDigest,
     /// Latencies of the sampled messages in producer order, which identifies them without a key.
     pub latencies: Vec<CompactLatency>,
+    /// The part before the batch of every [`BATCH_DELAY_STRIDE`]th of `latencies`, at the producer's home node.
+    pub batch_delays: Vec<CompactLatency>,
     /// The highest latency of all messages, by window of send time.
     pub window_maxima: Vec<CompactLatency>,
 }
@@ -93,6 +102,8 @@ pub struct SubscriberRecorder {
     sampler: Sampler,
     block_limit: usize,
     has_window_maxima: bool,
+    /// The publishers of this subscriber's node, and the number of all publishers.
+    home_publishers: (BTreeSet<usize>, usize),
     chains: Vec<ChainState>,
     producers: Vec<ProducerState>,
     #[serde(skip)]
@@ -111,11 +122,17 @@ impl SubscriberRecorder {
             is_honest: plan.is_honest(node),
             ..ChainState::default()
         };
+        let home_publishers =
+            plan.home_nodes.iter().enumerate().filter(|&(_, &node)| node == subscriber as usize);
         Self {
             subscriber,
             sampler: plan.create_sampler(),
             block_limit: plan.compute_block_limit(),
             has_window_maxima: plan.has_window_maxima(),
+            home_publishers: (
+                home_publishers.map(|it| it.0).collect(),
+                plan.home_nodes.len().max(1),
+            ),
             chains: plan.node_firms.iter().enumerate().map(create_chain).collect(),
             producers: Vec::new(),
             read_past: CausalPast::default(),
@@ -179,6 +196,13 @@ impl SubscriberRecorder {
         self.latencies.record_latency(latency_us, 1);
         let latency = CompactLatency::from_microseconds(latency_us);
         if self.sampler.is_sampled(producer, number) {
+            let (home_publishers, publisher_count) = &self.home_publishers;
+            if home_publishers.contains(&(producer as usize % publisher_count))
+                && summary.latencies.len().is_multiple_of(BATCH_DELAY_STRIDE)
+            {
+                let delay_us = latency_us.saturating_sub(message.batch_age_us);
+                summary.batch_delays.push(CompactLatency::from_microseconds(delay_us));
+            }
             summary.latencies.push(latency);
         }
         if self.has_window_maxima && latency_us > 0 {

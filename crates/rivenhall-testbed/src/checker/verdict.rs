@@ -8,7 +8,8 @@ use serde::Serialize;
 use super::chain_digest::{ChainDigest, Fork, SetDigest, compare_digests};
 use super::histogram::LatencyHistogram;
 use super::latency::{
-    Latency, LatencyOptions, Percentiles, PeriodLatency, SubscriberLatency, measure_latency,
+    Latency, LatencyOptions, Percentiles, PeriodLatency, SenderLatency, SubscriberLatency,
+    measure_latency,
 };
 use super::plan::Plan;
 use super::publisher::PublisherSummary;
@@ -46,6 +47,8 @@ pub struct Verdict {
     /// The flooding firm by phase. Its messages are in no other latency except `delivery`.
     pub flood_phases: Vec<PeriodLatency>,
     pub subscribers: Vec<SubscriberLatency>,
+    /// By phase.
+    pub senders: Vec<Vec<SenderLatency>>,
     /// For each entry of [`LatencyOptions::outages`], when the node's subscriber had caught up;
     /// `u64::MAX` if it never did.
     pub current_times_us: Vec<u64>,
@@ -81,6 +84,7 @@ pub fn judge_history(
         windows,
         flood_phases,
         subscribers: subscriber_latencies,
+        senders,
         current_times_us,
     } = measure_latency(plan, publishers, &indexed, options);
 
@@ -108,6 +112,7 @@ pub fn judge_history(
         windows,
         flood_phases,
         subscribers: subscriber_latencies,
+        senders,
         current_times_us,
     }
 }

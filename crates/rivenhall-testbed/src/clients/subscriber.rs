@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeSet, VecDeque},
     convert::Infallible,
     sync::Arc,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, Result};
@@ -57,8 +57,14 @@ impl SubscriberState {
         self.cursor.iter().map(|id| id.sequence.0).sum()
     }
 
-    fn record_message(&mut self, message: &DeliveredMessage, receive_time_us: u64) {
-        let received = convert_message(message);
+    fn record_message(
+        &mut self,
+        message: &DeliveredMessage,
+        (receive_time_us, wall_time): (u64, SystemTime),
+    ) {
+        let batch_age = message.timestamp().and_then(|time| wall_time.duration_since(time).ok());
+        let batch_age_us = batch_age.map_or(0, to_microseconds);
+        let received = Received { batch_age_us, ..convert_message(message) };
         let Some(observation) = self.recorder.record_message(&received, receive_time_us) else {
             return;
         };
@@ -97,6 +103,7 @@ pub(super) fn convert_message(message: &DeliveredMessage) -> Received<'_> {
         producer_sequence: message.producer_sequence(),
         subject: message.subject(),
         payload: message.payload(),
+        batch_age_us: 0,
     }
 }
 
@@ -139,10 +146,10 @@ impl Subscriber {
         })?;
         loop {
             let messages = subscription.read_batch().await?;
-            let receive_time_us = to_microseconds(clock.now());
+            let receive_times = (to_microseconds(clock.now()), SystemTime::now());
             let mut state = self.state.lock();
             for message in &messages {
-                state.record_message(message, receive_time_us);
+                state.record_message(message, receive_times);
             }
             state.cursor.clear();
             state.cursor.extend(subscription.cursor().entries());

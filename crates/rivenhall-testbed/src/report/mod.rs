@@ -28,7 +28,7 @@ use self::{
 use crate::{
     checker::{
         LatencyHistogram, LatencyOptions, Outage, Percentiles, PeriodLatency, Promise,
-        SubscriberLatency, Verdict, Violation, judge_history,
+        SenderLatency, SubscriberLatency, Verdict, Violation, judge_history,
     },
     clients::{PublishCounters, Workload},
     clock::{TimerLag, to_microseconds},
@@ -137,6 +137,8 @@ struct PhaseReport {
     /// The node of the subscriber with the highest p99.
     slowest_node: usize,
     stages: Vec<StageReport>,
+    /// By the publishers' home node, in descending order of its part of the slowest messages.
+    senders: Vec<SenderLatency>,
     machine_time: Vec<ActivityReport>,
 }
 
@@ -312,6 +314,7 @@ fn list_phases(
             subscriber_p99_ms: p99s_ms.iter().map(|&(p99_ms, _)| p99_ms).collect(),
             slowest_node,
             stages: list_stages(&stage_events, period_ms),
+            senders: verdict.senders[index].clone(),
             machine_time: list_activities(hosts, nodes, slowest_host, index),
         }
     });

@@ -4,6 +4,9 @@ use std::fmt::{self, Formatter};
 
 use super::{PhaseReport, limit::LimitReport, ranks::Ranks};
 
+/// The report has all senders.
+const SHOWN_SENDER_COUNT: usize = 5;
+
 pub(super) fn write_time_tables(
     formatter: &mut Formatter<'_>,
     phase: &PhaseReport,
@@ -38,6 +41,18 @@ pub(super) fn write_time_tables(
         let name = format!("{:?}: p50 / p99 of {} batches", report.stage, report.batch_count);
         let format_percentiles = |p50_ms: f64, p99_ms: f64| format!("{p50_ms:.0} / {p99_ms:.0}");
         write_row(&name, format_pairs(report.p50_ms, report.p99_ms, format_percentiles))?;
+    }
+
+    writeln!(
+        formatter,
+        "\n| Sender | Part of the slowest 1% | To the median subscriber, p50 / p99 ms | Before the batch | After it |\n\
+         |---|---|---|---|---|"
+    )?;
+    for sender in phase.senders.iter().take(SHOWN_SENDER_COUNT) {
+        let cells = [sender.delivery, sender.before_batch, sender.after_batch]
+            .map(|it| format!("{:.0} / {:.0}", it.p50_ms, it.p99_ms));
+        let (node, percent) = (sender.node, 100.0 * sender.tail_share);
+        writeln!(formatter, "| Node {node} | {percent:.0}% | {} |", cells.join(" | "))?;
     }
 
     writeln!(

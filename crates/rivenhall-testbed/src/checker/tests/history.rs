@@ -22,6 +22,7 @@ pub(super) struct Message {
 impl Message {
     pub(super) fn as_received(&self) -> Received<'_> {
         Received {
+            batch_age_us: 0,
             sender: self.sender,
             sequence: self.sequence,
             firm: &self.firm,
