@@ -55,11 +55,12 @@ impl Client {
                 .await
         };
         let (node, response) = self.call_for_stored_data(request_message).await?;
-        let create_error = |cause| Error::new_invalid_response(node, cause);
         let cursor = self.decode_node_cursor(node, &response.cursor).await?;
-        let mut messages = decode_messages(response.batch, key).map_err(create_error)?;
-        (self.decrypt_messages(&mut messages, EPOCH_TIMEOUT).await)
-            .map_err(|cause| Error::new_invalid_response(node, cause))?;
+        let mut messages =
+            decode_messages(response.batch, key).map_err(create_error_mapper(node))?;
+        self.decrypt_messages(&mut messages, EPOCH_TIMEOUT)
+            .await
+            .map_err(create_error_mapper(node))?;
         self.observed.extend([messages[0].id()]);
         Ok((messages, cursor))
     }
@@ -80,9 +81,7 @@ impl Client {
             let verifier = &mut CertificateVerifier::new(self.committee());
             verify_certificate(&response.certificate, key, verifier)
         };
-        self.verify_with_history(verify)
-            .await
-            .map_err(|cause| Error::new_invalid_response(node, cause))
+        self.verify_with_history(verify).await.map_err(create_error_mapper(node))
     }
 
     /// Returns the cursor after which a subscription gets everything that one node has delivered
@@ -117,7 +116,7 @@ impl Client {
     ) -> Result<Cursor, Error> {
         self.resolve_sender(entries.iter().map(|id| id.sender).max()).await;
         (decode_cursor(entries).and_then(|it| it.validate(self.committee()).map(|()| it)))
-            .map_err(|cause| Error::new_invalid_response(node, cause))
+            .map_err(create_error_mapper(node))
     }
 
     async fn call_for_stored_data<T, F: Future<Output = Result<Response<T>, Status>>>(
@@ -135,6 +134,10 @@ impl Client {
             result => result,
         }
     }
+}
+
+fn create_error_mapper<T: std::fmt::Display>(node: NodeId) -> impl FnOnce(T) -> Error {
+    move |cause| Error::new_invalid_response(node, cause)
 }
 
 fn decode_messages(

@@ -1,11 +1,14 @@
 //! The calls that read one thing from the store: GetMessage, GetCertificate and FindCursor.
 
 use std::iter::once;
+use std::ops::ControlFlow::{Break, Continue};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use rivenhall_api::proto::{self, Method, find_cursor_request::Time};
 use rivenhall_api::{decode_message_key, encode_cursor};
-use rivenhall_protocol::{Headers, MessageId, MessageKey, RawMessage, Requirement, Sequence};
+use rivenhall_protocol::{
+    Headers, Message, MessageId, MessageKey, RawMessage, Requirement, Sequence,
+};
 use rivenhall_storage::{FoundMessage, StorageError, StoreReader};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -67,30 +70,30 @@ impl Lookup<'_> {
         }
         let (FoundMessage { batch, message_index, cursor }, _permit) =
             self.load_delivered(id, move |store| store.to_lookup().get_message(id)).await?;
-        let raw = batch.raw_messages().nth(message_index).expect("the batch was verified");
-        let (message, firm) =
-            (raw.decode().expect("it was verified"), committee.firm_name(id.sender));
+        let mut raw_messages = batch.raw_messages().enumerate().skip(message_index);
+        let first = decode_message(raw_messages.next().expect("the batch was verified"));
+        let ((_, raw, message), firm) = (&first, committee.firm_name(id.sender));
+        let producer = raw.producer;
         check_key(&key, id, (firm, message.producer, message.producer_sequence))?;
         let is_own_firm = firm == committee.firm_name(*node);
-        self.caller.check_message(id, &message, is_own_firm)?;
+        self.caller.check_message(id, message, is_own_firm)?;
         let get_sequence = |index: usize| batch.header().first_sequence.0 + index as u64;
         let mut size_bytes = 0;
-        let later_messages = (batch.raw_messages().enumerate().skip(message_index + 1))
+        let later_messages = raw_messages
             .filter(|(_, it)| {
-                it.producer == raw.producer && it.headers.get(Headers::ENVELOPE_KEY).is_some()
+                it.producer == producer && it.headers.get(Headers::ENVELOPE_KEY).is_some()
             })
             .take(request.later_private_count as usize)
-            .take_while(|(index, it)| {
-                size_bytes += it.encoding.len();
+            .map(decode_message)
+            .take_while(|(index, raw, message)| {
+                size_bytes += raw.encoding.len();
                 let id = MessageId { sequence: Sequence(get_sequence(*index)), ..id };
-                let message = it.decode().expect("it was verified");
                 // Protobuf at most doubles the size of a private message.
                 size_bytes <= TARGET_RESPONSE_BYTES / 2
-                    && self.caller.check_message(id, &message, is_own_firm).is_ok()
+                    && self.caller.check_message(id, message, is_own_firm).is_ok()
             });
-        let encode_message = |(index, raw): (usize, RawMessage)| {
-            let message = raw.decode().expect("it was verified");
-            proto::DeliveredMessage {
+        let encode_message =
+            |(index, raw, message): (usize, RawMessage, Message)| proto::DeliveredMessage {
                 sequence: get_sequence(index),
                 producer: batch.body().slice_ref(raw.producer),
                 producer_sequence: message.producer_sequence,
@@ -99,10 +102,8 @@ impl Lookup<'_> {
                 requires: message.requires.iter().map(Into::into).collect(),
                 payload: batch.body().slice_ref(raw.payload),
                 headers: message.headers.iter_all().map(|it| (it.0.into(), it.1.into())).collect(),
-            }
-        };
-        let messages =
-            Vec::from_iter(once((message_index, raw)).chain(later_messages).map(encode_message));
+            };
+        let messages = Vec::from_iter(once(first).chain(later_messages).map(encode_message));
         let batch = proto::DeliveredBatch {
             sender: id.sender.0.into(),
             firm: firm.to_owned().into(),
@@ -229,14 +230,14 @@ impl Lookup<'_> {
     ) -> Result<(T, Permit), Status> {
         let deadline = Instant::now() + REPAIR_TIMEOUT;
         let read = move |store: &StoreReader| match read(store) {
-            Err(error) if error.is_damage() && Instant::now() < deadline => Ok(None),
-            result => result.map(Some),
+            Err(error) if error.is_damage() && Instant::now() < deadline => Ok(Continue(())),
+            result => result.map(Break),
         };
         loop {
             match self.read_store(read).await? {
-                (Some(Some(value)), permit) => return Ok((value, permit)),
-                (Some(None), _) => break,
-                (None, _) => {}
+                (Break(Some(value)), permit) => return Ok((value, permit)),
+                (Break(None), _) => break,
+                (Continue(()), _) => {}
             }
             tokio::time::sleep(REPAIR_POLL_INTERVAL).await;
         }
@@ -254,6 +255,10 @@ impl Lookup<'_> {
     ) -> Result<(T, Permit), Status> {
         read_store(self.service, &self.responses, read).await
     }
+}
+
+fn decode_message((index, raw): (usize, RawMessage)) -> (usize, RawMessage, Message) {
+    (index, raw, raw.decode().expect("the batch was verified"))
 }
 
 /// The tables hold 64 bits of a keyed hash of the producer, so a collision is possible.
