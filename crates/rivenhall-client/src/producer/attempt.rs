@@ -230,7 +230,9 @@ impl Attempt<'_> {
     fn compute_failover_timeout(&self) -> Duration {
         let options = &self.shared.options;
         let timeout = options.compute_failover_timeout(self.node_count);
+        // In a saturated committee even the first receipt is slow, so no later one counts as late.
         let extension = (LATENESS_FACTOR * self.pacer.get_lateness())
+            .max((2 * self.pacer.last_latency).saturating_sub(timeout))
             .max(timeout.saturating_mul(count_recent_stalls(self.stall_debt_time)))
             .min(timeout.saturating_mul(3))
             .min((options.timeout / 2).saturating_sub(timeout));

@@ -41,10 +41,11 @@ use crate::{Client, Error, Failure, FailureReason, PendingOutcome, Publication};
 /// |---|---|
 /// | Closes the connection, or refuses for a cause other than load | Fails over at once |
 /// | Is paused, unreachable or cut off from its peers, has a stalled disk, or is behind and confirms nothing | Fails over after 0.5 to 1.5 s if a sibling is ready, and otherwise after 3 s |
-/// | Certifies only other messages, by its own status or a sibling's | Fails over after a random 3 to 15 s if a sibling is ready, or after 4 s without any input |
+/// | Is current and over 1.25 s behind its peers, and so are its ready siblings | Stays, since the committee is slow |
+/// | Certifies only other messages, by its own status or a sibling's | Fails over after a random 3 to 15 s if a sibling is ready and not behind, or after 4 s without any input |
 /// | Refuses with `OVERLOADED` | Waits for the node's delay, which doubles up to three times. It fails over with a probability of 1/4, and at the fourth refusal |
 /// | Sends receipts after over 1 s, and is over 1.25 s behind its peers | Fails over after a random 1 to 3 s if a sibling is ready and not behind. Each such move in the last 30 s adds as much again |
-/// | Sends late receipts | Merges small requests for up to 1 s, and extends the times above up to fourfold. So does a failover from such a node in the last 30 s |
+/// | Sends receipts late, or after over 1.5 s | Merges small requests for up to 1 s, and extends the times above up to fourfold. So does a failover from such a node in the last 30 s |
 ///
 /// A producer neither gives up nor fails over while a slow link is still carrying its request or
 /// its receipts. On a shared connection, that postpones a failover for at most half of the timeout,

@@ -16,7 +16,7 @@ pub(super) struct RequestPacer {
     last_request_time: Option<Instant>,
     /// The first number of the request that is being timed, and when it was sent.
     timed_request: Option<(u64, Instant)>,
-    last_latency: Duration,
+    pub(super) last_latency: Duration,
     min_latency: Option<Duration>,
 }
 

@@ -3,7 +3,8 @@
 //! A node that is paused, unreachable or stuck is left soon. One that still certifies messages, by
 //! its own status or by that of a sibling, only has a queue, and all of its producers together would give a sibling the same queue, with copies
 //! of their messages on top. They leave at random times. A probe moves a producer only to a sibling that
-//! is ready; otherwise the failover timeout decides.
+//! is ready, and from a node that responds only to one without a lag. Otherwise the failover timeout
+//! decides, unless both lag.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -67,22 +68,27 @@ impl NodeProbe<'_> {
             (failover_timeout.saturating_mul(rand::random_range(QUEUE_PERCENTAGES)) / 100)
                 .min(shared.options.timeout / 2);
         let queue_deadline = compute_deadline(Instant::now(), queue_timeout);
-        let (mut last_sequence, mut unchanged_count) = (None, 0);
+        let (mut last_status, mut unchanged_count) = (None::<Arc<NodeStatus>>, 0);
+        let mut next_probe = sleep(probe_timeout);
         loop {
-            sleep(probe_timeout).await;
+            next_probe.await;
             // Boxed, since most receipts arrive before this.
             let Ok(status) = Box::pin(self.probe_node(probe_timeout, queue_deadline)).await else {
                 return Diagnosis::Stalled;
             };
+            next_probe = sleep(probe_timeout);
             *self.last_sample.lock() = self.input.take_sample();
             let Some(status) = status else { continue };
+            let previous = last_status.replace(status.clone());
             let sequence = self.get_node_sequence(&status);
-            let previous_sequence = last_sequence.replace(sequence);
+            let previous_sequence = previous.as_ref().map(|it| self.get_node_sequence(it));
             let has_advanced = previous_sequence.is_some_and(|previous| previous < sequence);
             unchanged_count =
                 if previous_sequence == Some(sequence) { unchanged_count + 1 } else { 0 };
             let is_cut_off = has_lag(&status, probe_timeout);
-            let is_unchanged = unchanged_count >= MAX_UNCHANGED_PROBES;
+            // A node that is only behind still delivers some chain.
+            let is_unchanged = unchanged_count >= MAX_UNCHANGED_PROBES
+                || (is_cut_off && previous.is_some_and(|it| it.delivered == status.delivered));
             let is_stuck = status.disk_stalled || (is_unchanged && (is_cut_off || !status.current));
             let is_due = queue_deadline <= Instant::now();
             // Leaving before the node can refuse a missing dependency would make the outcome unknown.
@@ -92,12 +98,31 @@ impl NodeProbe<'_> {
                 *self.queue_time.lock() = Instant::now();
             }
             let should_leave = may_leave && (is_stuck || (has_advanced && is_due));
-            if should_leave
-                && timeout(probe_timeout, Box::pin(self.find_sibling(probe_timeout))).await.is_ok()
-            {
+            // A sibling measures its lag only when it is polled, so that starts before the decision.
+            let has_sibling = (should_leave || is_cut_off)
+                && Box::pin(self.has_faster_sibling(&status, probe_timeout)).await;
+            if should_leave && has_sibling {
                 return if is_stuck { Diagnosis::Stalled } else { Diagnosis::Queued };
             }
         }
+    }
+
+    /// Whether a sibling is ready and keeps up with its peers, within `search_timeout`. If it lags like the
+    /// node with `status`, the committee is slow: a move would add a transfer and copies of the messages.
+    async fn has_faster_sibling(&self, status: &NodeStatus, search_timeout: Duration) -> bool {
+        let Shared { client, options, .. } = self.shared;
+        let probe_timeout =
+            options.compute_failover_timeout(client.node_ids().len()) / PROBE_TIMEOUT_DIVISOR;
+        let is_faster = |sibling: &NodeStatus| {
+            let is_faster = status.disk_stalled || !has_lag(sibling, probe_timeout);
+            if !is_faster && status.current && has_lag(status, probe_timeout) {
+                *self.queue_time.lock() = Instant::now();
+            }
+            is_faster
+        };
+        let (node, interval) = (self.endpoint.node, probe_timeout / 2);
+        let search = client.wait_for_ready_node(node, Duration::ZERO, interval, is_faster);
+        timeout(search_timeout, search).await.is_ok()
     }
 
     /// Returns once the node has been behind its peers for a while, and a sibling is not. If all receipts
@@ -108,21 +133,13 @@ impl NodeProbe<'_> {
         let mut lagging_count = 0;
         loop {
             let status = self.get_status(probe_timeout / 2).await;
-            let is_lagging = status.is_some_and(|status| has_lag(&status, probe_timeout));
-            lagging_count = if is_lagging { lagging_count + 1 } else { 0 };
+            let status = status.filter(|status| has_lag(status, probe_timeout));
+            lagging_count = if status.is_some() { lagging_count + 1 } else { 0 };
             // Like one that is cut off, this node lacks a dependency whether that exists or not.
-            if lagging_count >= min_count {
-                let (client, interval) = (&self.shared.client, probe_timeout / 2);
-                let is_usable = |status: &NodeStatus| !has_lag(status, probe_timeout);
-                let search = client.wait_for_ready_node(
-                    self.endpoint.node,
-                    Duration::ZERO,
-                    interval,
-                    is_usable,
-                );
-                if timeout(probe_timeout.saturating_mul(2), search).await.is_ok() {
-                    return;
-                }
+            if let Some(status) = status.filter(|_| lagging_count >= min_count)
+                && self.has_faster_sibling(&status, probe_timeout.saturating_mul(2)).await
+            {
+                return;
             }
             sleep(probe_timeout).await;
         }

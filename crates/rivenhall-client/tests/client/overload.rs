@@ -221,3 +221,25 @@ async fn late_receipts_are_left_only_if_the_node_is_behind_and_its_sibling_is_no
     let results = join_all(cases.map(|(own, sibling)| leaves_late_receipts(own, sibling))).await;
     assert_eq!(results, [true, false, false]);
 }
+
+/// Returns whether a producer leaves node 0 within three failover timeouts. That node is current, lags
+/// by 5 s and confirms nothing.
+async fn leaves_lagging_node(sibling_lag_ms: u64) -> bool {
+    const FAILOVER_TIMEOUT: Duration = Duration::from_secs(3);
+    let mut firm = ScriptedFirm::start().await;
+    for (node, lag_ms) in firm.nodes.iter().zip([5000, sibling_lag_ms]) {
+        node.status
+            .send_modify(|it| (it.ready, it.current, it.lag_ms) = (true, true, Some(lag_ms)));
+    }
+    let options = ProducerOptions { failover_timeout: FAILOVER_TIMEOUT, ..create_options(1) };
+    let producer = firm.client.create_producer(options).unwrap();
+    let _pending = producer.publish(create_order(1)).await;
+    let [node, sibling] = &mut firm.nodes;
+    let _call = node.accept_publish(1..=1).await;
+    tokio::time::timeout(3 * FAILOVER_TIMEOUT, sibling.accept_any_publish()).await.is_ok()
+}
+
+#[tokio::test]
+async fn producer_stays_while_the_whole_committee_lags() {
+    assert_eq!(join_all([300, 4000].map(leaves_lagging_node)).await, [true, false]);
+}
