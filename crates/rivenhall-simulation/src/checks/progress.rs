@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use rivenhall_protocol::{Height, Position, Token};
+use rivenhall_protocol::{Height, NodeId, Position, Token};
 
 use super::epochs::find_unfinished_change;
 use crate::clients::{Producer, start_producer};
@@ -86,9 +86,7 @@ fn find_unresolved_producer(world: &World) -> Option<String> {
     // O4: a liar can stop its own firm, and no other.
     let mut stopped_firms = world.history.stopped_firms.clone();
     // The clients of a removed node may have no other.
-    let is_departed = |&it: &rivenhall_protocol::NodeId| {
-        world.committee.is_removed(it) && !world.config.is_faulty(it)
-    };
+    let is_departed = |&it: &NodeId| world.committee.is_removed(it) && !world.config.is_faulty(it);
     let departed_nodes = world.committee.node_ids().filter(is_departed);
     stopped_firms.extend(departed_nodes.map(|it| world.committee.firm_name(it).into()));
     for machine in &world.machines {
@@ -119,6 +117,21 @@ fn awaits_seal(world: &World, producer: &Producer) -> bool {
     let mut behaviors = liars.flat_map(|liar| liar.lie_counts().keys());
     state.evidence().any(|it| it.sender() == owner)
         || behaviors.any(|it| ANNOUNCING_BEHAVIORS.contains(it))
+        || has_superseded_handovers(world, owner, producer.nodes[0])
+}
+
+/// Whether the liar `chain` has announced many incarnations above what `node` has delivered. One that
+/// withholds each handover's certificate does so without a behavior of its own, by reopening its chain (O6).
+fn has_superseded_handovers(world: &World, chain: NodeId, node: NodeId) -> bool {
+    const MIN_ANNOUNCEMENT_COUNT: usize = 8;
+    let (history, height) = (&world.history, world.machines[node.index()].log.delivered[chain]);
+    let delivered = history.get_delivered(chain, height).map(|it| it.header().incarnation);
+    let announcements = history.announcements.iter().filter(|&&(announced, incarnation)| {
+        announced == chain
+            && incarnation.get_writer() == Some(chain)
+            && Some(incarnation) > delivered
+    });
+    world.config.is_faulty(chain) && announcements.count() >= MIN_ANNOUNCEMENT_COUNT
 }
 
 fn find_lagging_node(world: &World, target: &Position) -> Option<String> {
