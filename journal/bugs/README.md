@@ -79,6 +79,7 @@ Lost, old and empty disks (S1 to S7).
 - [old_disk_stops_firm](old_disk_stops_firm.md): one equivocation stops its firm's honest nodes (without a majority on one branch, until a seal)
 - [opening_exceeds_pending_limit](opening_exceeds_pending_limit.md): peers had no space for a recovered node's opening
 - [openings_fill_pending_limit](openings_fill_pending_limit.md): an outage left a chain closed for good
+- [liar_supersedes_handovers](liar_supersedes_handovers.md): a liar's ordinary reopening stopped its firm, as O4 allows
 - [retired_opening_blocks_entry](retired_opening_blocks_entry.md): one liar could stop the committee at a retirement
 - [retired_opening_blocks_voter](retired_opening_blocks_voter.md): an absent voter or a learner kept an opening that its peers ignore
 - [recovery_blames_healthy_node](recovery_blames_healthy_node.md): a recovered node blamed a healthy one
@@ -94,7 +95,7 @@ Skipping deleted history (G5).
 
 - [added_node_deletes_outlines](added_node_deletes_outlines.md): no peer could attest a snapshot after a node was added
 - [handover_blocks_joiner](handover_blocks_joiner.md): an added node needed `--rejoin` after a sibling took over its chain
-- [liar_holds_snapshot](liar_holds_snapshot.md): a partly abandoned liar makes a snapshot wait (open)
+- [liar_holds_snapshot](liar_holds_snapshot.md): a partly abandoned liar made a snapshot wait (still possible beside a much smaller budget)
 - [lost_base_blocks_recovery](lost_base_blocks_recovery.md)
 - [moving_floor_blocks_rejoin](moving_floor_blocks_rejoin.md): deletion overtook every snapshot transfer, without a warning
 - [recovery_holds_stable_history](recovery_holds_stable_history.md): a replaced disk filled with stable history
@@ -190,7 +191,7 @@ Uploads, generations, indexes and outages.
 - [rebuilt_index_hides_retry](rebuilt_index_hides_retry.md)
 - [reinstate_ignores_archive_start](reinstate_ignores_archive_start.md): `reinstate` hid a deletion on a node with an archive
 - [rejoin_refuses_own_archive](rejoin_refuses_own_archive.md)
-- [removed_archive_blocks_recovery](removed_archive_blocks_recovery.md) (partly open)
+- [removed_archive_blocks_recovery](removed_archive_blocks_recovery.md): peers without their archives attested no snapshot
 - [replaced_generation_blocks_new_disk](replaced_generation_blocks_new_disk.md)
 - [replaced_generation_reports_lost_index](replaced_generation_reports_lost_index.md)
 - [replay_leaves_working_archive](replay_leaves_working_archive.md)

@@ -1,4 +1,4 @@
-# `liar_holds_snapshot`: a partly abandoned liar makes a snapshot wait (open)
+# `liar_holds_snapshot`: a partly abandoned liar makes a snapshot wait
 
 Found by simulator seed 137, after the fix of [`successive_disk_losses`](successive_disk_losses.md).
 
@@ -6,7 +6,7 @@ A liar releases nothing, and at most `f` peers abandon it and delete. A node tha
 stable. It waits, with a warning, until its operator abandons the liar too. Nothing is lost.
 
 To that node, this looks like an absent honest member beside a lying peer's floor, where a skip loses data. The timeout that
-ended the wait caused that loss, so it stays removed. The test `liar_holds_snapshot` is expected to fail.
+ended the wait caused that loss, so it stays removed. The [last section](#third-attempt-the-abandoning-peer-keeps-attesting) has the fix.
 
 ## Designs that were examined and not built
 
@@ -82,3 +82,38 @@ early snapshot. The signed attestations above are one, so a fix is possible, at 
 Deriving that proof from the late, attested snapshot was also examined on paper. The hash chains authenticate the early headers and the batches
 in between. But a producer that expires between the floors, or a fingerprint that is needed only at the early one, leaves no trace at the late
 one. A forged fingerprint would hide a message as a copy. No code was written, and the wait stays.
+
+## Third attempt: the abandoning peer keeps attesting
+
+R needs a second attester of an early position, and P can be one without any signature. An abandonment has to free payloads, but attesting needs only outlines.
+
+- **P** deletes as before, but its base stays within what every voter has released, or what `q-1` peers call stable. It keeps the outlines above that, and polls for those claims meanwhile.
+  The second base of the first table failed because it could attest one position; outlines serve every later one, so the liar gains nothing by releasing more to Q.
+- **R,** once catch-up has failed and no union of stable floors is attested, asks for the stable part of the union of all floors. That is at least P's base and Q's floor. Q supplies the batches above it.
+
+No condition of a skip changes, so this cannot lose what the two reverted timeouts lost. All three runs of the table above now end, or skip only what L has released. No message or file format changes.
+
+| Guess | Finding |
+|---|---|
+| `f+1` claims can release the base | Liars could make them to P and not to R. Of `q-1` peers and P, `f+1` are honest. |
+| Hold the base only while the member is abandoned | After a reinstatement, P's floor is as unprovable as before. The limit uses the releases instead. |
+| Limit the outlines to a part of the budget | Estimated, not built: they are a quarter to a third of what a full node of 64 holds, so a useful limit would halve the replay history after every abandonment. They are deleted last instead. |
+
+**Cost.** While only some firms have abandoned a member, its outlines displace their replay history. Once a quorum has, they go within one round of polls. With an archive there is no cost.
+
+**What remains.** Both cases keep the warning, and lose nothing.
+
+- P gives up the outlines when nothing else is left to delete, because an abandonment must free the disk. Q holds the same outlines and the shards too, so with equal budgets Q fills first, and abandons too.
+  P needs a much smaller budget, or other held data. The simulator's operator therefore still follows the warning.
+- With two liars that different peers have abandoned, fewer than `k` peers may still hold the batches above the stable position. Only an abandonment can then end the wait, since those batches are gone. This is reasoned.
+
+**Tests.** `g5_empty_disk_takes_a_snapshot_although_only_one_peer_has_abandoned_a_silent_liar` is the former expected failure, and now also checks what was skipped. It failed before the fix, as did the same for a rejoin.
+`g4_outlines_for_an_abandoned_member_never_fill_a_disk` covers the last resort. Three older tests needed another set-up, with the same assertions:
+
+| Test | Change |
+|---|---|
+| `g5_unstable_floors_permit_no_skip_until_the_absent_node_is_abandoned` | Its three peers offered late floors but still attested early positions, which R now finds. They now attest none, as after a lost base. |
+| `g5_node_whose_transfers_are_overtaken_asks_for_its_reinstatement_and_then_rejoins` | A base now trails its floor by a poll, which is longer than that test's transfer. Its peers attest nothing below their floors. |
+| `d3_outline_files_are_deleted_after_the_cut` | It removed a base that is now written later. It waits for that, and removes the copy too. |
+
+A trailing base also exposed that saving the outlines of a segment with a damaged index failed the whole maintenance step. That now leaves a gap, like a damaged batch.

@@ -1,4 +1,4 @@
-# Bug: removed_archive_blocks_recovery (partly open)
+# Bug: removed_archive_blocks_recovery
 
 Found by a model tester of the operator's tools.
 
@@ -20,5 +20,10 @@ A derived run lacks `previous_number` from earlier batches. Only a search for du
 **Test.** `g5_node_without_its_archive_restores_outlines_with_its_shards`, which failed before the fix. The tester's script failed on real processes at d7377391. With the fix it passed, once with a removed
 and once with a replaced archive, and was deleted.
 
-**Still open** (read). Only unstable ranges are restored. If the lagging node releases more before the restoration has ended, a gap remains between the base and the stable heights, and the base jumps to the checkpoint.
-The node then warns until the peers have released that position, or until it restarts. The remedy is to download a new base at the stable heights with the existing snapshot requests, which `f+1` peers must still attest.
+**The rest.** Only unstable ranges are restored. If the lagging node released more before the restoration had ended, a gap remained between the base and the stable heights, and the base jumped to the checkpoint.
+The node then attested nothing that the lagging one could skip to.
+
+It now downloads a base at its stable heights instead, with the existing snapshot requests, and installs it without a skip. That also replaces a lost base. If `f+1` peers attest none within 30 s,
+the base jumps as before, because outlines accumulate meanwhile. So over `2f` nodes that remove their archives at once, while a member is behind, still attest nothing for it.
+
+`g5_node_without_its_archive_downloads_a_base_at_the_stable_heights` failed before this. `g5_lost_base_that_no_peer_attests_is_replaced_by_the_checkpoint` covers the timeout.

@@ -573,6 +573,9 @@ impl Replica {
     /// input, because the disk budget applies from the first report on.
     pub fn handle_maintenance(&mut self, now: Duration, report: MaintenanceReport) {
         self.disseminator.handle_maintenance(&report);
+        if report.is_base_held || report.missing_base.is_some() {
+            self.snapshots.activate(now);
+        }
         let Self { retention, peers, state, outbox, .. } = self;
         retention.handle_report(now, report, state, outbox);
         retention.producer_quota.handle_measurement(now, peers, state, outbox);

@@ -37,12 +37,14 @@ pub struct MaintenanceRequest {
     pub refetched: Vec<Refetched>,
     /// G1: what every node has released, except abandoned ones.
     pub stable: Position,
-    /// G4: the peers that are not abandoned.
+    /// G4: the peers that are not abandoned, in ascending order.
     pub holding_peers: Vec<NodeId>,
     /// G4: what has been committed by all consumers that hold data and are behind `released`.
     pub lagging_cursor: Option<Cursor>,
     /// G5: what peers attest that every node has released. Empty until the node polls them.
     pub released_by_all: Position,
+    /// G5: what `q - 1` peers call stable. Empty until the node polls them.
+    pub stable_at_peers: Position,
     /// G5: by node, what its newest ack has released. Empty if `stable` is that of an earlier request.
     pub peer_releases: Vec<Option<ReleaseProof>>,
     /// G2: what a quorum reports as delivered.
@@ -103,6 +105,10 @@ pub struct MaintenanceReport {
     pub is_missing_shards: bool,
     /// G5: whether the store knows that it cannot attest a position that a peer may need.
     pub is_missing_outlines: bool,
+    /// G5: a position whose snapshot the store needs from peers, because it cannot derive it.
+    pub missing_base: Option<Position>,
+    /// G5: whether the store keeps outlines until [`MaintenanceRequest::stable_at_peers`] rises.
+    pub is_base_held: bool,
     /// G2: by chain, the end of the last range that has a shard.
     pub compacted: Position,
     /// G5: the maximum of the requests' `peer_releases`. After a restart, it still covers
@@ -110,7 +116,7 @@ pub struct MaintenanceReport {
     pub peer_releases: Arc<Vec<PeerRelease>>,
     /// G1: the highest stable heights of any request, less what a reinstated peer holds again.
     pub stable: Position,
-    /// G5: the earliest position that the store can attest.
+    /// G5: the earliest position that the store can attest, and above which it has deleted nothing.
     pub snapshot_floor: Option<Position>,
     /// G5: the part of `snapshot_floor` that neither the log nor the archive can supply.
     pub deleted: Position,

@@ -64,7 +64,7 @@ fn inspect_nodes(world: &mut World) {
         let Status { retention: status, warnings, .. } =
             world.get_process(id).replica.status_view().get_status();
         for warning in warnings {
-            // `journal/bugs/liar_holds_snapshot.md`. A liar that nobody has abandoned may block nothing.
+            // A small budget keeps no outlines: `journal/bugs/liar_holds_snapshot.md`. A liar that nobody has abandoned may block nothing.
             if let Warning::SnapshotHeld(node) = warning
                 && world.history.abandoned_liars.contains(&node)
             {

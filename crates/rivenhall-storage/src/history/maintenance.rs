@@ -1,6 +1,7 @@
 //! Moves the base forward, and saves the outlines that it still needs before a segment is retired.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rivenhall_protocol::{Delivery, Height, LogIndex, Position};
 
@@ -16,6 +17,8 @@ use crate::summary::SegmentSummary;
 /// The base moves this fraction of the log at a time, and at most as many segments. That spreads
 /// the cost of writing it, and gives a node that starts from it a lead over the deletion.
 const LOOKAHEAD_DIVISOR: usize = 8;
+/// How long peers get to supply a base that this node cannot derive. Outlines accumulate meanwhile.
+const BASE_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct HistoryMaintainer {
@@ -33,10 +36,10 @@ impl HistoryMaintainer {
             let Base { snapshot, skips } = store.read_base()?;
             store.write_base(snapshot.merge(&derived, &store.committee), skips)?;
         }
-        store.defer_to_archiver(&get_snapshot_floor(step));
+        store.defer_to_archiver(&get_snapshot_floor(step).intersection(step.base_limit));
         // A later base would free little, and shorten the replay history of a recovering node.
         let retired = store.catalog.read().retired.to_position(&store.committee);
-        let limit = find_boundary_after(store, &retired).intersection(step.stable);
+        let limit = find_boundary_after(store, &retired).intersection(step.base_limit);
         let catalog = store.history.catalog.read();
         let has_files = !catalog.files.is_empty() || catalog.unread_files.is_some();
         drop(catalog);
@@ -89,9 +92,10 @@ pub(crate) fn save_outlines(step: &Step, segment: &SegmentSummary) -> Result<()>
     if store.get_archive().is_ok() {
         return Ok(());
     }
+    // An unreadable index or batch leaves a gap in the ranges, which a reader reports.
+    let Some(index) = ignore_lost(reader.load_index(segment))? else { return Ok(()) };
     let mut file = OutlineFile::default();
-    for entry in reader.load_index(segment)?.list_deliveries(LogIndex(0)) {
-        // An unreadable batch leaves a gap in the ranges, which a reader reports.
+    for entry in index.list_deliveries(LogIndex(0)) {
         ignore_lost(add_delivery(reader, &entry.delivery, &mut file))?;
     }
     if file.set.ranges.iter().next().is_some() {
@@ -107,10 +111,23 @@ pub(crate) fn get_snapshot_floor(step: &Step) -> Position {
     store.get_base_position().union(&retired.intersection(step.stable))
 }
 
-/// Moves the base to the stable part of `boundary`, and returns whether it moved.
+/// G5: whether the base stays below the snapshot floor for an abandoned member.
+pub(crate) fn is_base_held(step: &Step) -> bool {
+    !get_snapshot_floor(step)
+        .is_within(&step.reader.store.get_base_position().union(step.base_limit))
+}
+
+/// Reports that the base cannot move to `target`. Returns whether a download may still replace it.
+fn await_download(step: &Step, target: &Position) -> bool {
+    let (catalog, now) = (&mut step.reader.store.history.catalog.write(), step.request.now);
+    let (_, requested_at) = catalog.missing_base.get_or_insert_with(|| (target.clone(), now));
+    now < *requested_at + BASE_DOWNLOAD_TIMEOUT
+}
+
+/// Moves the base to the part of `boundary` within its limit, and returns whether it moved.
 fn advance_base(step: &Step, boundary: &Position) -> Result<bool> {
     let (store, committee) = (&step.reader.store, &step.reader.store.committee);
-    let (position, target) = (store.get_base_position(), boundary.intersection(step.stable));
+    let (position, target) = (store.get_base_position(), boundary.intersection(step.base_limit));
     if target.is_within(&position) {
         return Ok(false);
     }
@@ -126,7 +143,9 @@ fn advance_base(step: &Step, boundary: &Position) -> Result<bool> {
         None if store.defer_to_archiver(&target) => return Ok(false),
         // S1: a damaged header at the target may still get its patch.
         None if store.damage.is_fetching_between(&parents, &target) => return Ok(false),
-        // The base or an outline is lost. The node then attests no position before its checkpoint.
+        // The base or an outline is lost.
+        None if await_download(step, &target) => return Ok(false),
+        // The node then attests no position before its checkpoint.
         None => {
             let checkpoint = read_checkpoint(&store.directory, &store.identity.salt, committee)?;
             let Some(state) = checkpoint.and_then(|it| it.state) else { return Ok(false) };

@@ -2,7 +2,8 @@
 //!
 //! The base is the earliest position that this node attests. It stays a little ahead of the log's
 //! floor and at most at the stable heights. So while every node keeps up, all outlines are in the
-//! log, and no outline file exists.
+//! log, and no outline file exists. It also stays within what a peer can prove stable, which an
+//! abandonment on too few nodes is not.
 
 mod archived;
 mod files;
@@ -14,6 +15,7 @@ mod space;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use rivenhall_protocol::{
@@ -25,7 +27,7 @@ use serde::{Deserialize, Serialize};
 use self::archived::ArchiveTask;
 use self::files::{FileSummary, OutlineFile, UnreadFiles};
 pub(crate) use self::maintenance::{
-    HistoryMaintainer, advance_horizon, get_snapshot_floor, save_outlines,
+    HistoryMaintainer, advance_horizon, get_snapshot_floor, is_base_held, save_outlines,
 };
 pub(crate) use self::restoration::OutlineRestorer;
 pub(crate) use self::scrub::OutlineScrubber;
@@ -75,6 +77,8 @@ struct HistoryCatalog {
     /// A file that is known to be too large to merge, without loading it.
     large_file_number: Option<u64>,
     archive_task: ArchiveTask,
+    /// A position to which the base cannot move for lack of an outline, and since when.
+    missing_base: Option<(Position, Duration)>,
     /// The checkpoint to which the base has last jumped for lack of an outline, since the start.
     fallback_position: Position,
 }
@@ -159,6 +163,7 @@ impl Store {
         let obsolete_files = self.list_files_within(&horizon);
         let mut catalog = self.history.catalog.write();
         (catalog.headers, catalog.horizon) = (snapshot.headers.clone(), horizon);
+        catalog.missing_base.take_if(|(it, _)| it.is_within(&snapshot.headers.get_position()));
         drop(catalog);
         obsolete_files.into_iter().try_for_each(|number| self.remove_outline_file(number))
     }
@@ -199,9 +204,11 @@ impl StoreReader {
         let horizon = store.history.catalog.read().horizon.clone();
         let skips = snapshot.plan_skips(&horizon, &delivered, committee, &self.open_history())?;
         let records = snapshot.create_skip_records(&skips, &delivered);
-        let _guard = store.history.write_lock.lock();
+        let (_guard, has_skips) = (store.history.write_lock.lock(), !skips.is_empty());
         store.write_base(store.read_base()?.snapshot.merge(snapshot, committee), skips)?;
-        tracing::warn!(position = ?snapshot.headers.get_position(), "continuing from a snapshot that peers attest");
+        if has_skips {
+            tracing::warn!(position = ?snapshot.headers.get_position(), "continuing from a snapshot that peers attest");
+        }
         Ok(records.expect("the plan has every skipped chain"))
     }
 }

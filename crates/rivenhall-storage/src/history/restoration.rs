@@ -74,7 +74,7 @@ impl OutlineRestorer {
         Ok(())
     }
 
-    /// Requests closed ranges and the batches of open ones, and sets `is_missing_outlines`.
+    /// Requests closed ranges and the batches of open ones, and sets `missing_base` and `is_missing_outlines`.
     pub(crate) fn report_missing(
         &mut self,
         step: &Step,
@@ -104,7 +104,11 @@ impl OutlineRestorer {
         let catalog = store.history.catalog.read();
         let has_loss =
             !catalog.damaged_files.is_empty() || !catalog.fallback_position.is_within(step.stable);
+        // Peers have a later base the longer this takes, and at most a stable one.
+        report.missing_base = (catalog.missing_base.as_ref())
+            .map(|(target, _)| target.union(step.stable).union(&catalog.headers.get_position()));
         drop(catalog);
+        let has_loss = has_loss || report.missing_base.is_some();
         // Ranges are restored from the newest to the oldest.
         let lacks_oldest = || {
             let base = store.get_base_position();

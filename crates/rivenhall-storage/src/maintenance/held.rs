@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use rivenhall_protocol::{Height, HeldSpace, LogIndex, NodeId, Position};
 
 use super::Step;
+use crate::history::is_base_held;
 use crate::index::SegmentIndex;
 use crate::reader::StoreReader;
 
@@ -101,6 +102,11 @@ impl HeldSpaceMeter {
             self.sum_segments(&released, &deletable, store.committee.shard_threshold() as u64);
         held.reclaimable_bytes = log_bytes.saturating_sub(held.total_bytes);
         let mut outline_bytes = store.measure_outline_bytes(step.stable);
+        // G5: those for an abandoned member give way to anything else.
+        if is_base_held(step) {
+            let kept_bytes: u64 = store.measure_outline_bytes(step.base_limit).iter().sum();
+            held.reclaimable_bytes += kept_bytes.saturating_sub(outline_bytes.iter().sum());
+        }
         // G5: the outlines of a snapshot that is not installed yet are held by nobody.
         for (chain, size_bytes) in store.committee.node_ids().zip(&mut outline_bytes) {
             if store.catalog.read().retired.get_chain(chain).height <= step.stable[chain] {

@@ -9,7 +9,7 @@ use crate::reader::StoreReader;
 
 impl Maintainer {
     /// Lowers `stable` to what the peers that are not abandoned have released. The snapshot floor
-    /// stays stable, because this node can attest no earlier position.
+    /// stays stable, because this node has deleted what precedes it.
     pub(super) fn lower_stable_heights(&mut self, request: &MaintenanceRequest) {
         if request.peer_releases.is_empty() {
             return;
@@ -17,16 +17,33 @@ impl Maintainer {
         let releases = request.holding_peers.iter().map(|it| &self.peer_releases[it.index()]);
         let unlimited = Position::from(vec![Height(u64::MAX); self.stable.chain_count()]);
         self.released_by_peers = releases.fold(unlimited, |all, it| all.intersection(&it.heights));
+        let committee = &self.store.committee;
+        let abandoned = committee.voter_ids().filter(|&voter| {
+            voter != self.store.identity.node()
+                && request.holding_peers.binary_search(&voter).is_err()
+        });
+        let releases = abandoned.filter_map(|voter| self.peer_releases.get(voter.index()));
+        self.released_by_voters = Some(
+            releases.fold(self.released_by_peers.clone(), |all, it| all.intersection(&it.heights)),
+        );
         let floor = get_snapshot_floor(&Step {
             request,
             reader: &StoreReader::new(self.store.clone()),
             released: &request.released,
             stable: &self.stable,
+            base_limit: &self.stable,
             peer_releases: &self.peer_releases,
             dispensable: &self.stable,
             is_under_pressure: false,
         });
         self.stable = self.stable.intersection(&self.released_by_peers.union(&floor));
+    }
+
+    /// G5: a peer takes only a snapshot that it can prove stable, and needs `f + 1` nodes to attest it.
+    /// An abandonment proves nothing until a quorum has made it too.
+    pub(super) fn compute_base_limit(&self, request: &MaintenanceRequest) -> Position {
+        let released = self.released_by_voters.as_ref().unwrap_or(&self.stable);
+        self.stable.intersection(&released.union(&request.stable_at_peers))
     }
 
     /// What may leave the log: the part of `request.released` that no holder needs whole.

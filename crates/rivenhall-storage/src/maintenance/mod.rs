@@ -46,7 +46,7 @@ use self::spares::SparePool;
 pub(crate) use self::startup::prepare_directory;
 use crate::directory::FileName;
 use crate::error::{Result, ignore_disk_full, ignore_lost};
-use crate::history::{HistoryMaintainer, OutlineRestorer, get_snapshot_floor};
+use crate::history::{HistoryMaintainer, OutlineRestorer, get_snapshot_floor, is_base_held};
 use crate::reader::StoreReader;
 use crate::segment::Segment;
 use crate::store::Store;
@@ -63,6 +63,8 @@ pub(crate) struct Step<'a> {
     pub(crate) released: &'a Position,
     /// G1. Unlike `request.stable`, these heights decrease only when an abandonment ends.
     pub(crate) stable: &'a Position,
+    /// G5: the part of `stable` that this node need not attest snapshots within.
+    pub(crate) base_limit: &'a Position,
     /// G5: by node, the releases that `stable` follows from.
     pub(crate) peer_releases: &'a [PeerRelease],
     /// G3: what needs no shard, because it is stable or in an archive that this node owns.
@@ -80,6 +82,8 @@ pub struct Maintainer {
     peer_releases: Arc<Vec<PeerRelease>>,
     /// The minimum of `peer_releases` over the peers that are not abandoned.
     released_by_peers: Position,
+    /// The same over all other voters. `None` before the first request with their releases.
+    released_by_voters: Option<Position>,
     spares: SparePool,
     discarded: DiscardedFiles,
     checkpoints: Checkpoints,
@@ -115,6 +119,7 @@ impl Maintainer {
             initial_position,
             peer_releases: peer_releases.into(),
             released_by_peers: Position::default(),
+            released_by_voters: None,
             spares: SparePool::default(),
             discarded: DiscardedFiles::new(&store)?,
             checkpoints: Checkpoints::default(),
@@ -175,6 +180,7 @@ impl Maintainer {
             released: &self.compute_unheld_heights(request),
             reader: &StoreReader::new(self.store.clone()),
             stable: &self.stable.clone(),
+            base_limit: &self.compute_base_limit(request),
             peer_releases: &self.peer_releases.clone(),
             dispensable: &self.compute_dispensable_heights(),
             is_under_pressure: self.measure_disk()?.is_under_pressure(),
@@ -211,6 +217,7 @@ impl Maintainer {
         report.peer_releases = self.peer_releases.clone();
         report.stable = self.stable.clone();
         report.snapshot_floor = Some(get_snapshot_floor(&step));
+        report.is_base_held = is_base_held(&step);
         report.deleted = self.compute_deleted_heights(request);
         report.awaited = self.detect_stall(step.is_under_pressure && !is_reclaiming, request.now);
         let is_awaiting_release =
@@ -236,6 +243,7 @@ impl Maintainer {
             released: &self.compute_unheld_heights(last_request),
             reader,
             stable,
+            base_limit: stable,
             peer_releases: &self.peer_releases.clone(),
             dispensable: &self.compute_dispensable_heights(),
             is_under_pressure: true,
@@ -289,8 +297,12 @@ impl Maintainer {
         self.advance_checkpoint(step.request)?;
         self.outline_restorer.restore_outlines(step, disk.free_bytes)?;
         self.restore_shards(step)?;
-        let is_reclaiming =
+        let mut is_reclaiming =
             self.history.run_step(step)? | self.reclaim_segments(step, initial_bytes)?;
+        // G4: the outlines for an abandoned member are the last thing to go.
+        if !is_reclaiming && step.is_under_pressure && is_base_held(step) {
+            is_reclaiming = self.history.run_step(&Step { base_limit: step.stable, ..*step })?;
+        }
         step.save_releases(&get_snapshot_floor(step))?;
         ignore_disk_full(step.save_released_segments(&mut self.next_release_save_at))?;
         ignore_disk_full(self.expiry.save_ages(step.request.now, &self.store))?;

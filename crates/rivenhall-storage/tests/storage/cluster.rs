@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rivenhall_protocol::{
     Approver, Ballot, Change, CommitId, Committee, Cursor, Limits, Member, MessageId, NodeId,
-    Output, PeerMessage, Proposal, Replica, Sequence, SessionId, Settings, SigningKey,
+    Output, PeerMessage, Position, Proposal, Replica, Sequence, SessionId, Settings, SigningKey,
     SnapshotMessage, SnapshotOffer, SubmissionBuilder, UnverifiedMessage,
 };
 use rivenhall_storage::{
@@ -117,6 +117,8 @@ pub(crate) struct Cluster {
     pub(crate) blocked_link: Option<(NodeId, NodeId)>,
     /// Changes each snapshot offer in transit, given its sender.
     pub(crate) falsify_offer: fn(NodeId, &mut SnapshotOffer),
+    /// The attestations of a node at other positions are dropped.
+    pub(crate) may_attest: fn(&Node, &Position) -> bool,
     /// G1: every release that a node forwards for another member is dropped, also in that member's ack.
     pub(crate) is_dropping_forwarded_releases: bool,
     /// C1: no node becomes current, so none takes over a chain (O5).
@@ -164,6 +166,7 @@ impl Cluster {
             isolated: None,
             blocked_link: None,
             falsify_offer: |_, _| {},
+            may_attest: |_, _| true,
             is_dropping_forwarded_releases: false,
             is_dropping_probes: false,
             flooding_node: None,
@@ -406,6 +409,12 @@ impl Cluster {
                     && let SnapshotMessage::Offer(offer) = Arc::make_mut(message)
                 {
                     (self.falsify_offer)(sender, offer);
+                }
+                if let PeerMessage::Snapshot(message) = &message
+                    && let SnapshotMessage::Attestation(attestation) = &**message
+                    && !(self.may_attest)(&self.nodes[sender.index()], &attestation.chunk.position)
+                {
+                    continue;
                 }
                 let is_forwarded_release = match &message {
                     PeerMessage::Snapshot(it) => matches!(**it, SnapshotMessage::Release(_)),

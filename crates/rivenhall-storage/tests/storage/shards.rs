@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rivenhall_protocol::{
-    AddedNode, Answer, Change, ChunkId, Counter, Cursor, Digest, NodeId, Outgoing, PeerMessage,
-    Query, RangeId, RangeRequest, RangeResponse, Record, Shard, SnapshotPart, Warning,
+    AddedNode, Answer, Change, ChunkId, CommitId, ConsumerName, Counter, Cursor, Digest, NodeId,
+    Outgoing, PeerMessage, Position, Query, RangeId, RangeRequest, RangeResponse, Record, Shard,
+    SnapshotPart, Warning,
 };
 use rivenhall_storage::{FileSystem, MemoryArchive, MemoryFileSystem, StoreOptions, prepare_store};
 
@@ -336,7 +338,10 @@ fn unreadable_shard_files_are_deleted_once_they_are_stable() {
 
 /// The digest of the producers at the delivered position of `node`, if it can attest them.
 fn attest_producers(node: &Node) -> Option<Digest> {
-    let position = node.replica.durable_state().get_position();
+    attest_producers_at(node, node.replica.durable_state().get_position())
+}
+
+pub(crate) fn attest_producers_at(node: &Node, position: Position) -> Option<Digest> {
     let chunk = ChunkId { position, part: SnapshotPart::Producers { offset: 0 } };
     match node.reader.answer_query(Query::Attest(chunk)) {
         Answer::Attest(attestation) => attestation.map(|it| it.digest),
@@ -439,4 +444,36 @@ fn g5_node_without_its_archive_restores_outlines_with_its_shards() {
     assert_restored(&mut cluster, &[]);
     assert!(!is_missing_outlines(&cluster));
     assert_eq!(attest_producers(&cluster.nodes[HOLDER.index()]), Some(expected));
+}
+
+/// `removed_archive_blocks_recovery`: the lagging member releases a part of what the node has no outlines of.
+#[test]
+fn g5_node_without_its_archive_downloads_a_base_at_the_stable_heights() {
+    const LAGGING: NodeId = NodeId(3);
+    let options = StoreOptions { replay_retention: Duration::ZERO, ..OPTIONS };
+    let mut cluster = Cluster::with_committee(create_committee(10, RANGE_BYTES), |_| options);
+    cluster.reopen_node(HOLDER, Some(&MemoryArchive::default()));
+    let name: ConsumerName = "ledger".parse().unwrap();
+    cluster.nodes[LAGGING.index()].replica.declare_consumers([name.clone()].into());
+    cluster.run_until_ready();
+    let mut cursors = Vec::new();
+    for number in 1..=32 {
+        cluster.publish(NodeId(0), "p", number..=number, |it| vec![it as u8; 32 << 10]);
+        cluster.run_until_delivered();
+        cursors.push(cluster.published.clone());
+    }
+    cluster.run_idle_steps();
+    cluster.isolate_node(HOLDER);
+    let replica = &mut cluster.nodes[LAGGING.index()].replica;
+    replica.commit_cursor(CommitId(0), name, cursors[15].clone()).unwrap();
+    (0..3).for_each(|_| cluster.run_idle_steps());
+    cluster.reopen_node(HOLDER, None);
+    cluster.reconnect_node();
+    (0..10).for_each(|_| cluster.run_idle_steps());
+    let position = cluster.nodes[LAGGING.index()].replica.durable_state().released_heights();
+    assert_eq!(position[NodeId(0)].0, 16);
+    let [expected, actual] =
+        [0, HOLDER.index()].map(|it| attest_producers_at(&cluster.nodes[it], position.clone()));
+    assert_eq!(actual, Some(expected.unwrap()));
+    assert!(!is_missing_outlines(&cluster));
 }

@@ -7,10 +7,11 @@ use rivenhall_protocol::{
     CommitId, Committee, Cursor, Height, Holder, Member, NodeId, Position, Progress, Settings,
     SnapshotOffer, Warning,
 };
-use rivenhall_storage::{FileSystem, MemoryFileSystem, StorageError, StoreOptions};
+use rivenhall_storage::{FileSystem, MemoryArchive, MemoryFileSystem, StorageError, StoreOptions};
 
 use crate::cluster::{COMMITTEE, Cluster, Node, create_key, create_payload};
-use crate::fixture::{SMALL_OPTIONS, create_id, list_delivered_ids, read_visible_ids};
+use crate::fixture::{SMALL_OPTIONS, create_id, list_delivered_ids, list_files, read_visible_ids};
+use crate::shards::attest_producers_at;
 use crate::snapshots::{OPTIONS, publish_batches, read_retained, run_for};
 
 const RECOVERING: NodeId = NodeId(1);
@@ -278,6 +279,9 @@ fn g5_node_whose_transfers_are_overtaken_asks_for_its_reinstatement_and_then_rej
     publish_batches(&mut cluster, 1..=30);
     restart_with_rejoin(&mut cluster, ABSENT);
     cluster.reconnect_node();
+    // A base follows its floor within a second, which a real transfer can exceed.
+    cluster.may_attest =
+        |node, position| position[NodeId(0)].0 >= node.reader.get_floor_cursor().get(NodeId(0)).0;
     let expected = [Warning::ReinstatementNeeded(ABSENT)];
     let duration = publish_until(&mut cluster, |it| list_warnings(it, ABSENT) == expected);
     assert!(duration >= Duration::from_secs(30), "{duration:?}");
@@ -286,8 +290,7 @@ fn g5_node_whose_transfers_are_overtaken_asks_for_its_reinstatement_and_then_rej
     publish_until(&mut cluster, |it| it.now >= reinstate_at);
     assert_eq!(list_warnings(&cluster, ABSENT), expected);
     for index in [0, 1, 3] {
-        let replica = &mut cluster.nodes[index].replica;
-        replica.set_abandoned(CommitId(0), &Holder::Node(ABSENT), false).unwrap();
+        set_abandoned(&mut cluster, index, ABSENT, false);
     }
     let published = cluster.published.clone();
     let duration = publish_until(&mut cluster, |it| {
@@ -316,6 +319,9 @@ fn g5_unstable_floors_permit_no_skip_until_the_absent_node_is_abandoned() {
         if sender > LIAR {
             offer.floor.clone_from(&offer.released);
         }
+    };
+    cluster.may_attest = |node, position| {
+        node.replica.durable_state().node() <= LIAR || position[NodeId(0)] >= Height(35)
     };
     replace_disk(&mut cluster, RECOVERING);
     restart_with_rejoin(&mut cluster, RECOVERING);
@@ -515,17 +521,108 @@ fn g5_release_proof_with_altered_heights_allows_no_skip() {
     }));
 }
 
-/// An open bug: `journal/bugs/liar_holds_snapshot.md`. Only node 0 has abandoned the silent liar.
-/// With the lost disk, there are `f + 1` faults.
-#[test]
-#[should_panic(expected = "a liar blocks the snapshot")]
-fn liar_holds_snapshot() {
+fn set_abandoned(cluster: &mut Cluster, index: usize, node: NodeId, is_abandoned: bool) {
+    let replica = &mut cluster.nodes[index].replica;
+    replica.set_abandoned(CommitId(0), &Holder::Node(node), is_abandoned).unwrap();
+}
+
+fn count_outline_files(cluster: &Cluster) -> usize {
+    list_files(&cluster.nodes[0].file_system, ".outlines").len()
+}
+
+/// `LIAR` is silent from message 31 on. Only node 0 has abandoned it, and has deleted most of 31 to 60.
+fn abandon_liar_on_one_node(archive: Option<&MemoryArchive>) -> Cluster {
     let mut cluster = Cluster::new(OPTIONS);
+    cluster.reopen_node(NodeId(0), archive);
+    cluster.run_until_ready();
     publish_batches(&mut cluster, 1..=30);
     cluster.isolate_node(LIAR);
-    cluster.nodes[0].replica.set_abandoned(CommitId(0), &Holder::Node(LIAR), true).unwrap();
+    set_abandoned(&mut cluster, 0, LIAR, true);
     publish_batches(&mut cluster, 31..=60);
-    replace_disk(&mut cluster, RECOVERING);
-    let is_held = list_warnings(&cluster, RECOVERING).contains(&Warning::SnapshotHeld(LIAR));
-    assert!(!is_held, "a liar blocks the snapshot");
+    assert!(cluster.nodes[0].reader.get_floor_cursor().covers(create_id(0, 40)));
+    cluster
+}
+
+/// `node` has taken a snapshot that skips nothing that `LIAR` may need.
+fn assert_caught_up_from_stable_snapshot(cluster: &Cluster, node: NodeId) {
+    let reader = &cluster.nodes[node.index()].reader;
+    assert_eq!(reader.get_delivered_cursor(), cluster.published, "a liar blocks the snapshot");
+    let delivered = list_delivered_ids(cluster.nodes[node.index()].groups.iter().flatten());
+    assert!(!delivered.contains(&create_id(0, 11)) && delivered.contains(&create_id(0, 31)));
+    assert!(!list_warnings(cluster, node).contains(&Warning::SnapshotHeld(LIAR)));
+}
+
+/// `liar_holds_snapshot`
+#[test]
+fn g5_empty_disk_takes_a_snapshot_although_only_one_peer_has_abandoned_a_silent_liar() {
+    for is_reinstated in [false, true] {
+        let mut cluster = abandon_liar_on_one_node(None);
+        set_abandoned(&mut cluster, 0, LIAR, !is_reinstated);
+        run_for(&mut cluster, 5);
+        replace_disk(&mut cluster, RECOVERING);
+        assert_caught_up_from_stable_snapshot(&cluster, RECOVERING);
+    }
+}
+
+#[test]
+fn g5_node_with_an_archive_attests_what_a_member_that_it_alone_has_abandoned_has_released() {
+    let cluster = abandon_liar_on_one_node(Some(&MemoryArchive::default()));
+    let position = cluster.nodes[LIAR.index()].replica.durable_state().released_heights();
+    let [actual, expected] =
+        [0, 1].map(|index| attest_producers_at(&cluster.nodes[index], position.clone()));
+    assert_eq!(actual, Some(expected.unwrap()));
+}
+
+#[test]
+fn g5_intact_disk_rejoins_although_only_one_peer_has_abandoned_a_silent_liar() {
+    let mut cluster = Cluster::new(OPTIONS);
+    cluster.isolate_node(ABSENT);
+    abandon_absent_node(&mut cluster);
+    publish_batches(&mut cluster, 1..=30);
+    // `LIAR` keeps voting, and its consumer releases nothing more.
+    let settings =
+        Settings { consumers: ["ledger".parse().unwrap()].into(), ..Settings::default() };
+    cluster.restart_node(LIAR, cluster.nodes[LIAR.index()].file_system.clone(), settings);
+    set_abandoned(&mut cluster, 0, LIAR, true);
+    publish_batches(&mut cluster, 31..=60);
+    cluster.reconnect_node();
+    cluster.isolate_node(LIAR);
+    restart_with_rejoin(&mut cluster, ABSENT);
+    run_for(&mut cluster, 15);
+    assert_caught_up_from_stable_snapshot(&cluster, ABSENT);
+}
+
+#[test]
+fn g5_outlines_of_deleted_batches_stay_until_a_quorum_has_abandoned_the_member() {
+    let mut cluster = abandon_liar_on_one_node(None);
+    set_abandoned(&mut cluster, 1, LIAR, true);
+    run_for(&mut cluster, 10);
+    assert_ne!(count_outline_files(&cluster), 0);
+    set_abandoned(&mut cluster, 2, LIAR, true);
+    cluster.run_until(|it| count_outline_files(it) == 0);
+}
+
+#[test]
+fn g4_outlines_for_an_abandoned_member_never_fill_a_disk() {
+    let small_options = StoreOptions { disk_budget_bytes: 128 << 10, ..OPTIONS };
+    let mut cluster = Cluster::with_options(|it| if it.0 == 0 { small_options } else { OPTIONS });
+    cluster.isolate_node(LIAR);
+    set_abandoned(&mut cluster, 0, LIAR, true);
+    publish_batches(&mut cluster, 1..=600);
+}
+
+#[test]
+fn g5_lost_base_that_no_peer_attests_is_replaced_by_the_checkpoint() {
+    let mut cluster = Cluster::new(OPTIONS);
+    publish_batches(&mut cluster, 1..=30);
+    cluster.may_attest = |_, _| false;
+    let file_system = cluster.nodes[0].file_system.clone();
+    for name in file_system.list_files().unwrap().iter().filter(|it| it.starts_with("base")) {
+        file_system.remove_file(name).unwrap();
+    }
+    publish_batches(&mut cluster, 31..=60);
+    assert_eq!(list_warnings(&cluster, NodeId(0)), [Warning::MissingOutlines]);
+    run_for(&mut cluster, 30);
+    publish_batches(&mut cluster, 61..=70);
+    assert_eq!((list_warnings(&cluster, NodeId(0)), count_outline_files(&cluster)), (vec![], 0));
 }

@@ -334,12 +334,15 @@ fn d3_outline_files_are_deleted_after_the_cut() {
             .sum()
     };
     assert!(measure_outline_bytes(&cluster, 0) > 30 * 32);
-    // A lost base must not keep them either.
-    cluster.nodes[BROKER.index()].file_system.remove_file("base").unwrap();
     cluster.reconnect_node();
     cluster.is_dropping_probes = false;
     let settings = Settings { is_rejoining: true, ..Settings::default() };
     cluster.restart_node(SIBLING, cluster.nodes[SIBLING.index()].file_system.clone(), settings);
+    // A lost base must not keep them either.
+    let file_system = cluster.nodes[BROKER.index()].file_system.clone();
+    cluster.run_until(|_| file_system.remove_file("base").is_ok());
+    file_system.remove_file("base.copy").unwrap();
+    assert!(measure_outline_bytes(&cluster, BROKER.index()) > 100);
     run_for(&mut cluster, 10);
     for number in 1..=20 {
         cluster.publish(BROKER, "quotes", number..=number, create_payload);

@@ -169,6 +169,7 @@ impl Retention {
             lagging_cursor: (state.list_lagging_consumers().map(|(_, cursor)| cursor.clone()))
                 .reduce(|first, second| first.intersect(&second)),
             released_by_all: snapshots.released_by_all.clone(),
+            stable_at_peers: snapshots.stable_at_peers.clone(),
             peer_releases,
             refetched: disseminator.refetcher.take_results(),
             quorum_delivered: self.peer_progress.quorum_delivered.clone(),

@@ -53,6 +53,8 @@ pub(super) struct Snapshots {
     /// G1: what peers have shown every node to have released. An absent node cannot state that
     /// again after this node's disk loss.
     pub(super) released_by_all: Position,
+    /// The most that `q - 1` peers have called stable, which `f + 1` honest nodes can then prove.
+    pub(super) stable_at_peers: Position,
     /// Whether a recovery has happened since `2f + 1` peers last stated that.
     is_release_lost: bool,
     /// The `released_by_all` of this node's offers, which reads n² heights, and when it was computed.
@@ -266,10 +268,12 @@ impl Snapshots {
         self.selection.is_rejoining |= !committee.genesis().contains(state.node())
             && has_only_handovers(self.target[state.node()], state)
             && !self.target.is_zero();
-        let is_polling = is_lagging || self.is_release_lost || report.is_missing_shards;
+        let is_polling =
+            is_lagging || self.is_release_lost || report.is_missing_shards || report.is_base_held;
         // After an outage, a disk loss or a skip, only offers can show what an absent node has released.
         if is_polling {
             self.adopt_released_by_all(None, state);
+            self.stable_at_peers.raise_to(&self.selection.find_stable_at_peers(committee));
             self.is_release_lost &= self.selection.count_offers() <= 2 * committee.max_faulty();
         }
         let is_disk_full = outbox.space.is_low(state);
@@ -280,7 +284,7 @@ impl Snapshots {
             self.selection.clear_offers();
         }
         let position = self.selection.select_position(&self.target, view);
-        self.update_transfer(now, position, &delivered, state);
+        self.update_transfer(now, position, report.missing_base.as_ref(), state);
 
         for (peer, member) in self.selection.list_release_requests() {
             send_message(peer, SnapshotMessage::ReleaseRequest(member), outbox);
@@ -318,9 +322,10 @@ impl Snapshots {
         &mut self,
         now: Duration,
         position: Option<Position>,
-        delivered: &Position,
+        missing_base: Option<&Position>,
         state: &DurableState,
     ) {
+        let delivered = &state.get_position();
         self.failed_searches.retain(|search| state.is_awaiting(search));
         if self.is_rejoin_transfer && !self.selection.may_skip_unreleased(delivered) {
             self.transfer.take_if(|transfer| !transfer.is_storing);
@@ -350,8 +355,11 @@ impl Snapshots {
         };
         self.is_rejoin_transfer = (position.as_ref())
             .is_some_and(|it| !it.is_within(&self.selection.find_proven_release(state)));
-        self.transfer = (position.map(|position| Transfer::new(position, SnapshotPart::Headers)))
-            .or_else(|| self.failed_searches.first().map(create_repair));
+        // A delivered position skips nothing, and only replaces the base.
+        let create_download = |position| Transfer::new(position, SnapshotPart::Headers);
+        self.transfer = (position.map(create_download))
+            .or_else(|| self.failed_searches.first().map(create_repair))
+            .or_else(|| missing_base.cloned().map(create_download));
         self.progressed_at = now;
     }
 }

@@ -15,6 +15,8 @@
 //!   lacks, whole or as `k <= f` shards, so it needs no snapshot.
 //! - `f + 1` are within its release and stable, which their peers prove. Then `f + 1` of the
 //!   earliest floors belong to peers that attest the position.
+//! - A peer has abandoned a member, so its floor is not stable. It still attests the stable part of that
+//!   floor, and the peers that have not abandoned the member hold the rest.
 //! - Otherwise the status asks for `--rejoin`, or names the member that has not released a floor.
 
 use std::borrow::Borrow;
@@ -24,6 +26,7 @@ use std::time::Duration;
 use super::catch_up::CatchUp;
 use super::stability::MemberReleases;
 use crate::membership::committee::Committee;
+use crate::replica::broadcast::tally::select_height;
 use crate::replica::view::View;
 use crate::state::DurableState;
 use crate::types::ack::ReleaseProof;
@@ -187,7 +190,17 @@ impl Selection {
             .filter(|position| !position.is_within(&delivered));
 
         let is_unattested = blocked_duration >= ATTESTATION_TIMEOUT;
-        if failure_duration.is_some() && (position.is_none() || is_unattested) {
+        let is_blocked = failure_duration.is_some() && (position.is_none() || is_unattested);
+        // It may skip more of the replay history, so it is the second choice.
+        let stable_part =
+            unite_earliest_floors(self.list_floors_within(&limit), floor_count, committee)
+                .map(|position| position.intersection(&stable))
+                .filter(|it| {
+                    is_blocked
+                        && !it.is_within(&delivered)
+                        && !self.list_floors_within(it).is_empty()
+                });
+        if is_blocked && (stable_part.is_none() || is_unattested) {
             let holders = self.floor_holders.values().min_by_key(|holders| holders.len());
             self.warnings.extend(holders.into_iter().flatten().copied().map(Warning::SnapshotHeld));
         }
@@ -201,7 +214,16 @@ impl Selection {
         {
             self.warnings.push(Warning::RejoinNeeded);
         }
-        position
+        stable_part.or(position)
+    }
+
+    pub(super) fn find_stable_at_peers(&self, committee: &Committee) -> Position {
+        let claims = committee.voter_ids().map(|it| self.offers.get(&it));
+        let claims =
+            Vec::from_iter(claims.map(|it| it.map_or(Position::ZERO, |offer| &offer.stable)));
+        let select =
+            |chain| select_height(claims.iter().map(|it| it[chain]), committee.quorum() - 1);
+        committee.node_ids().map(select).collect()
     }
 
     /// What every node has released, according to an honest peer or, within `snapshot_position`, to
