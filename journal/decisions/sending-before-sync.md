@@ -102,3 +102,19 @@ Other changes:
 - An early batch was queued behind outputs that became durable in the same step, so its ack could overtake it. It now keeps its position.
 
 The proof of an own batch's sync (S1) stays, because the first batch, a stopping node and larger committees still rely on B1.
+
+## The model, and the mode above 256 nodes
+
+That the models' adversary controls the writer shows only that voters are safe. It says nothing about an honest writer, which must neither be accused (B7) nor take a crash for a lost disk (S2).
+`cargo run --release -p rivenhall-confirmation-model -- unsynced-sending` now checks both. It has a log of up to 6 records, three processes, planned stops, and backups that hold the record of B12.
+
+| Search | States | Result |
+|---|---|---|
+| All clauses | 938,219 | No violation |
+| Sending before the record is durable, or after a stop; an unsynced opening; a batch before its opening is delivered | | Each fails |
+| The same incarnation after a crash; its headers count as lacking; an incarnation without a nonce | | Each fails |
+
+With 9 records, the search exceeded 8 GB. Dependencies and claims are not modelled; the simulator checks them.
+
+No seed ran the mode above 256 nodes. Deleting it would cost 667,000 signatures per node after a power loss of 1,000 nodes, to save one sync of a wait of 300 ms, so it stays.
+The limit is now a setting of the replica, which operators cannot change. An eighth of the seeds are above it from the start, and another eighth once a node joins. 552 seeds passed, 65 of them above the limit.

@@ -1,5 +1,6 @@
 //! An abstract model of one chain under B3 to B9, S3 to S5 and O4 to O7, with early showing (B10, S7)
-//! and showing from memory (B11, S8). It shares no code with the product.
+//! and showing from memory (B11, S8). It shares no code with the product. `unsynced_sending` adds an honest
+//! writer under B12.
 //!
 //! The adversary controls the network, the chain's writers and `liar_count` nodes. It stores every ack
 //! that an honest node has signed, and the liars add their own acks to every quorum. The chain has two
@@ -16,6 +17,7 @@ mod rules;
 mod search;
 mod stalled_disk;
 mod steps;
+mod unsynced_sending;
 
 use stateright::{Model, Property};
 
