@@ -114,6 +114,6 @@ No condition of a skip changes, so this cannot lose what the two reverted timeou
 |---|---|
 | `g5_unstable_floors_permit_no_skip_until_the_absent_node_is_abandoned` | Its three peers offered late floors but still attested early positions, which R now finds. They now attest none, as after a lost base. |
 | `g5_node_whose_transfers_are_overtaken_asks_for_its_reinstatement_and_then_rejoins` | A base now trails its floor by a poll, which is longer than that test's transfer. Its peers attest nothing below their floors. |
-| `d3_outline_files_are_deleted_after_the_cut` | It removed a base that is now written later. It waits for that, and removes the copy too. |
+| `d3_outline_files_are_deleted_after_the_cut` | It removed one copy of a base that is now first written after the cut. It removes both copies then, which is weaker for legacy outlines. `g5_lost_base_that_no_peer_attests_is_replaced_by_the_checkpoint` checks that a lost base keeps no outlines. |
 
 A trailing base also exposed that saving the outlines of a segment with a damaged index failed the whole maintenance step. That now leaves a gap, like a damaged batch.

@@ -342,7 +342,6 @@ fn d3_outline_files_are_deleted_after_the_cut() {
     let file_system = cluster.nodes[BROKER.index()].file_system.clone();
     cluster.run_until(|_| file_system.remove_file("base").is_ok());
     file_system.remove_file("base.copy").unwrap();
-    assert!(measure_outline_bytes(&cluster, BROKER.index()) > 100);
     run_for(&mut cluster, 10);
     for number in 1..=20 {
         cluster.publish(BROKER, "quotes", number..=number, create_payload);
