@@ -48,6 +48,19 @@ Peak resident size of the largest of 4 nodes, in MiB, with 2 KiB messages, in al
 
 A first version of the stall never ended it. That node released too slowly, the budgets of 1 GiB filled, and the run timed out, with 461 MiB and no limit.
 
+On an otherwise idle 32-core machine, a46d6fb8 without a limit alternated with ba05d475 with one. Every run passed the testbed's checks:
+
+| Load | Limit | Peak without, MiB | Peak with, MiB | Cost |
+|---|---|---|---|---|
+| 4 nodes, 300,000/s offered for 4 s | 512 MiB | 471, 489, 469 | 319, 311, 290 | None seen: 88, 210 and 200 thousand a second without; 223, 212 and 196 with |
+| 4 nodes, 50,000/s; one node's syncs take 5 s for 4 s | 512 MiB | 481, 467, 483 | 249, 239, 234 | p99 rises from 2.5 s to 4.4 s, since that node holds fewer unsynced records |
+| 16 nodes, 20,000/s; one returns after 9 s | 600 MiB | 473, 427, 449 | 259, 279, 263 | None seen |
+
+These loads stay just below the limit without it too, so they show the reduction and no rescue. No run had hostile clients, 64 nodes or a real container limit.
+
+Without the key, every limit has its earlier value. `local-throughput.toml` took 10.82, 11.07 and 9.82 us per message and node before, and 10.81, 10.74 and
+11.02 after. Its throughput was 146, 132 and 159 thousand a second before, and 151, 130 and 97 after; the last run is unexplained.
+
 ## Threads
 
 The standard library rounds a CPU quota down, so the node had started at least two workers for any quota. `num_cpus` rounds up. Workers, with
