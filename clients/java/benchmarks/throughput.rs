@@ -7,6 +7,10 @@ use anyhow::{Result, bail, ensure};
 use futures::FutureExt;
 use rivenhall_client::{Bytes, Client, ProducerOptions, Publication, SubscribeOptions};
 
+/// As in the Java client's library.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const POOL_BYTES: usize = 64 << 20;
 const PUBLISH_ROUND_COUNT: usize = 2;
 const REPLAY_ROUND_COUNT: usize = 3;

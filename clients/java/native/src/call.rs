@@ -40,11 +40,24 @@ pub(crate) struct Response(Vec<u8>);
 
 impl Response {
     pub(crate) fn encode(value: impl Serialize) -> Result<Self> {
-        Self::encode_with_capacity(value, 0)
+        let mut response = Self::with_capacity(0);
+        response.append(value)?;
+        Ok(response)
     }
 
-    pub(crate) fn encode_with_capacity(value: impl Serialize, size_bytes: usize) -> Result<Self> {
-        Ok(Self(postcard::to_extend(&Ok::<_, ()>(value), Vec::with_capacity(size_bytes))?))
+    pub(crate) fn with_capacity(size_bytes: usize) -> Self {
+        let mut encoding = Vec::with_capacity(1 + size_bytes);
+        // The index of the variant.
+        encoding.push(0);
+        Self(encoding)
+    }
+
+    pub(crate) fn append(&mut self, value: impl Serialize) -> Result<()> {
+        Ok(postcard::to_io(&value, &mut self.0).map(drop)?)
+    }
+
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.0.len()
     }
 }
 
@@ -96,11 +109,13 @@ pub(crate) fn run_method<'local>(
     mut env: EnvUnowned<'local>,
     name: &str,
     handle: i64,
-    request: JByteArray<'local>,
+    buffer: JByteArray<'local>,
+    length: i32,
     method: fn(&mut Call, Vec<u8>) -> Result<Response>,
 ) -> JByteArray<'local> {
     let outcome = env.with_env(|env| {
-        let request = env.convert_byte_array(&request)?;
+        let mut request = vec![0; length as usize];
+        buffer.get_region(env, 0, bytemuck::cast_slice_mut(&mut request))?;
         let result = catch_unwind(AssertUnwindSafe(|| {
             let _guard = RUNTIME.enter();
             let response = method(&mut Call { env, handle }, request);
@@ -108,12 +123,12 @@ pub(crate) fn run_method<'local>(
             testing::panic_if_injected(name);
             response
         }));
-        match result.unwrap_or_else(|panic| Err(Error::from_panic(name, &*panic))) {
-            // `Ok(())` is null, which saves an allocation for each publish.
-            Ok(Response(encoding)) if encoding.len() == 1 => Ok(JByteArray::default()),
-            Ok(Response(encoding)) => env.byte_array_from_slice(&encoding),
-            Err(error) => env.byte_array_from_slice(&error.encode()),
+        let result = result.unwrap_or_else(|panic| Err(Error::from_panic(name, &*panic)));
+        let encoding = result.map_or_else(Error::encode, |response| response.0);
+        if encoding.len() > buffer.len(env)? {
+            return env.byte_array_from_slice(&encoding);
         }
+        buffer.set_region(env, 0, bytemuck::cast_slice(&encoding)).map(|()| buffer)
     });
     outcome.resolve::<ThrowRuntimeExAndDefault>()
 }

@@ -51,7 +51,9 @@ pub(crate) fn get_message(call: &mut Call, request: Vec<u8>) -> Result<Response>
     let client = call.get_resource::<Client>()?;
     let key: MessageKey = decode_request::<&str>(&request)?.parse()?;
     let (message, cursor) = call.wait_for(&client, client.get_message_with_cursor(key))??;
-    encode_messages(&[message], encode_cursor(&cursor, client.committee()), false, false)
+    let (mut response, _) = encode_messages(&[message], false)?;
+    response.append((encode_cursor(&cursor, client.committee()), false))?;
+    Ok(response)
 }
 
 pub(crate) fn get_status(call: &mut Call, _: Vec<u8>) -> Result<Response> {

@@ -18,8 +18,13 @@ mod subscriber;
 mod values;
 
 use jni::objects::{JByteArray, JClass};
-use jni::sys::jlong;
+use jni::sys::{jint, jlong};
 use jni::{EnvUnowned, jni_mangle};
+
+/// Three threads allocate and free the parts of each publish, which is slow with glibc's allocator
+/// (`journal/decisions/java-client.md`). The JVM keeps its own.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 macro_rules! export_methods {
     ($($name:ident => $function:path,)*) => {$(
@@ -28,9 +33,10 @@ macro_rules! export_methods {
             env: EnvUnowned<'local>,
             _: JClass<'local>,
             handle: jlong,
-            request: JByteArray<'local>,
+            buffer: JByteArray<'local>,
+            length: jint,
         ) -> JByteArray<'local> {
-            call::run_method(env, stringify!($name), handle, request, $function)
+            call::run_method(env, stringify!($name), handle, buffer, length, $function)
         }
     )*};
 }
@@ -53,7 +59,8 @@ export_methods! {
     verify_payload => certificate::verify_payload,
     compute_fingerprint => message::compute_fingerprint,
     create_producer => producer::create_producer,
-    publish => producer::publish,
+    validate_details => producer::validate_details,
+    publish => producer::publish_batch,
     read_outcomes => producer::read_outcomes,
     get_stop_failure => producer::get_stop_failure,
     resume => producer::resume,

@@ -9,12 +9,11 @@ use serde::Serialize;
 use crate::call::{Call, Response, decode_request};
 use crate::error::Result;
 use crate::values::{
-    ByteSlice, CursorFields, IdFields, RequirementFields, decode_requirements, encode_id,
-    encode_requirements,
+    ByteSlice, IdFields, RequirementFields, decode_requirements, encode_id, encode_requirements,
 };
 
-/// Above the encoded size of a typical message without its payload.
-pub(crate) const OVERHEAD_BYTES: usize = 64;
+/// A batch stops growing at this size, which fits the CPU's cache.
+const TARGET_BATCH_BYTES: usize = 256 << 10;
 
 #[derive(Serialize)]
 struct MessageFields<'a> {
@@ -58,31 +57,35 @@ impl<'a> Details<'a> {
     }
 }
 
+/// Encodes messages until the batch is full, and returns how many. The caller appends the cursor and
+/// whether it is the end.
 pub(crate) fn encode_messages(
     messages: &[DeliveredMessage],
-    cursor: CursorFields,
     with_fingerprints: bool,
-    is_end: bool,
-) -> Result<Response> {
-    let mut previous_origin = None;
-    let fields = Vec::from_iter(messages.iter().map(|message| {
+) -> Result<(Response, usize)> {
+    let mut response = Response::with_capacity(2 * TARGET_BATCH_BYTES);
+    let (mut count, mut previous_origin) = (0, None);
+    while let Some(message) = messages.get(count)
+        && response.size_bytes() < TARGET_BATCH_BYTES
+    {
         let origin = Some((message.firm(), message.producer(), message.subject()));
         let unix_time = message.timestamp().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
         let is_plain = message.requires().is_empty()
             && message.headers().is_empty()
             && message.readers().is_none();
-        MessageFields {
+        response.append(Some(MessageFields {
             id: encode_id(message.id()),
             producer_sequence: message.producer_sequence(),
             timestamp_unix_ms: unix_time.map_or(0, |time| time.as_millis() as u64),
-            origin: origin.filter(|_| std::mem::replace(&mut previous_origin, origin) != origin),
+            origin: origin.filter(|_| previous_origin != origin),
             payload: ByteSlice(message.payload()),
             fingerprint: with_fingerprints.then(|| message.fingerprint().0),
             details: (!is_plain).then(|| Details::new(message)),
-        }
-    }));
-    let size_bytes = messages.iter().map(|it| OVERHEAD_BYTES + it.payload().len()).sum();
-    Response::encode_with_capacity((cursor, is_end, fields), size_bytes)
+        }))?;
+        (count, previous_origin) = (count + 1, origin);
+    }
+    response.append(None::<MessageFields>)?;
+    Ok((response, count))
 }
 
 pub(crate) fn compute_fingerprint(_: &mut Call, request: Vec<u8>) -> Result<Response> {

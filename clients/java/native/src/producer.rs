@@ -18,13 +18,13 @@ use crate::error::{Error, Result};
 use crate::handles::create_handle;
 use crate::values::{IdFields, RequirementFields, decode_id, decode_requirements, encode_id};
 
-/// Keeps a response at about 200 KB, below the size that G1 allocates outside its young generation.
+/// Keeps a response at about 200 KB, which fits the CPU's cache.
 const MAX_OUTCOMES_PER_CALL: usize = 4096;
 
 struct Producer {
     inner: client::Producer,
     client: Client,
-    /// Bounded by `Producer.MAX_PENDING_COUNT`.
+    /// Bounded by `PublishQueue.MAX_FUTURE_COUNT`.
     outcomes: mpsc::UnboundedSender<PendingOutcome>,
 }
 
@@ -51,12 +51,19 @@ struct OptionFields<'a> {
 #[derive(Deserialize)]
 struct PublicationFields<'a> {
     subject: String,
+    #[serde(borrow)]
+    details: Option<PublicationDetails<'a>>,
+    payload: &'a [u8],
+}
+
+#[derive(Deserialize)]
+struct PublicationDetails<'a> {
+    #[serde(borrow)]
     headers: Vec<(&'a str, &'a str)>,
     readers: Option<Vec<String>>,
     requires: Vec<RequirementFields<'a>>,
     after: Vec<IdFields>,
     after_cursors: Vec<&'a str>,
-    payload: &'a [u8],
 }
 
 /// The description, the code, the root code and the expected sequence.
@@ -91,42 +98,64 @@ fn encode_outcome(outcome: Outcome) -> OutcomeFields {
 pub(crate) fn create_producer(call: &mut Call, request: Vec<u8>) -> Result<Response> {
     let client = Client::clone(&*call.get_resource::<Client>()?);
     let (fields, default) = (decode_request::<OptionFields>(&request)?, ProducerOptions::default());
+    let window_bytes = fields.window_bytes.unwrap_or(default.window_bytes);
     let inner = client.create_producer(ProducerOptions {
         name: fields.name.map(str::parse).transpose()?,
         first_sequence: fields.first_sequence,
         timeout: fields.timeout.unwrap_or(default.timeout),
         dependency_timeout: fields.dependency_timeout.unwrap_or(default.dependency_timeout),
         failover_timeout: fields.failover_timeout.unwrap_or(default.failover_timeout),
-        window_bytes: fields.window_bytes.unwrap_or(default.window_bytes),
+        window_bytes,
         attach_observed: fields.attach_observed.unwrap_or(default.attach_observed),
         request_certificates: fields.request_certificates,
         preferred_node: fields.preferred_node.map(NodeId),
     })?;
     let (outcomes, receiver) = mpsc::unbounded_channel();
     let queue = Mutex::new(OutcomeQueue { receiver, first: None });
-    Response::encode((create_handle(Producer { inner, client, outcomes }), create_handle(queue)))
+    let handle = create_handle(Producer { inner, client, outcomes });
+    Response::encode((handle, create_handle(queue), window_bytes))
 }
 
-/// Java serializes the calls. An error other than a panic means that the message is not queued.
-pub(crate) fn publish(call: &mut Call, request: Vec<u8>) -> Result<Response> {
-    let (producer, request) = (call.get_resource::<Producer>()?, Bytes::from(request));
-    let fields: PublicationFields = decode_request(&request)?;
-    let mut publication = Publication {
-        subject: fields.subject,
-        payload: request.slice_ref(fields.payload),
-        headers: Headers::from_pairs(fields.headers)?,
-        readers: fields.readers,
-        requires: decode_requirements(fields.requires)?,
-        after: fields.after.into_iter().map(decode_id).collect(),
-    };
-    for token in fields.after_cursors {
-        let cursor = Cursor::from_token(token, producer.client.committee())?;
-        publication = publication.with_after_cursor(&cursor);
+impl PublicationDetails<'_> {
+    fn apply_to(self, mut publication: Publication, client: &Client) -> Result<Publication> {
+        publication.headers = Headers::from_pairs(self.headers)?;
+        publication.readers = self.readers;
+        publication.requires = decode_requirements(self.requires)?;
+        publication.after = self.after.into_iter().map(decode_id).collect();
+        for token in self.after_cursors {
+            publication =
+                publication.with_after_cursor(&Cursor::from_token(token, client.committee())?);
+        }
+        Ok(publication)
     }
-    let outcome = call.wait_for(&producer, producer.inner.publish(publication))?;
-    (producer.outcomes.send(outcome))
-        .map_err(|_| Error::Internal("the producer's completion thread has ended".into()))?;
+}
+
+/// Lets the publishing thread reject what [`publish_batch`] could not decode.
+pub(crate) fn validate_details(call: &mut Call, request: Vec<u8>) -> Result<Response> {
+    let details: PublicationDetails = decode_request(&request)?;
+    details.apply_to(Publication::new("", ""), &call.get_resource::<Producer>()?.client)?;
     Response::encode(())
+}
+
+/// Queues consecutive `PublicationFields`, uninterruptibly. Only the sender thread calls it.
+pub(crate) fn publish_batch(call: &mut Call, request: Vec<u8>) -> Result<Response> {
+    let (producer, request) = (call.get_resource::<Producer>()?, Bytes::from(request));
+    let mut input = &request[..];
+    let publish_all = async {
+        while !input.is_empty() {
+            let fields: PublicationFields;
+            (fields, input) = postcard::take_from_bytes(input)?;
+            let mut publication =
+                Publication::new(fields.subject, request.slice_ref(fields.payload));
+            if let Some(details) = fields.details {
+                publication = details.apply_to(publication, &producer.client)?;
+            }
+            let outcome = producer.inner.publish(publication).await;
+            producer.outcomes.send(outcome).map_err(|_| Error::Closed)?;
+        }
+        Response::encode(())
+    };
+    RUNTIME.block_on(producer.released.run_until_cancelled(publish_all)).ok_or(Error::Closed)?
 }
 
 /// Waits for the next outcomes, uninterruptibly. Returns none once the producer is released and all

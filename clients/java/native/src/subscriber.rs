@@ -10,11 +10,8 @@ use serde::Deserialize;
 use crate::call::{Call, Response, decode_request};
 use crate::error::Result;
 use crate::handles::create_handle;
-use crate::message::{OVERHEAD_BYTES, encode_messages};
+use crate::message::encode_messages;
 use crate::values::encode_cursor;
-
-/// A batch stops growing at this size, which fits the CPU's cache and G1's young generation.
-const TARGET_BATCH_BYTES: usize = 256 << 10;
 
 struct Subscriber {
     inner: Mutex<client::Subscriber>,
@@ -68,14 +65,10 @@ pub(crate) fn poll_messages(call: &mut Call, request: Vec<u8>) -> Result<Respons
         Ok(Err(error)) => return Err(error.into()),
         Ok(Ok(())) | Err(_) => false,
     };
-    let (mut messages, mut size_bytes) = (Vec::new(), 0);
-    while messages.len() < max_count
-        && size_bytes < TARGET_BATCH_BYTES
-        && let Some(message) = inner.try_read_message()
-    {
-        size_bytes += OVERHEAD_BYTES + message.payload().len();
-        messages.push(message);
-    }
-    let cursor = encode_cursor(inner.cursor(), subscriber.client.committee());
-    encode_messages(&messages, cursor, subscriber.has_fingerprints, is_end)
+    let messages = inner.peek_messages();
+    let messages = &messages[..messages.len().min(max_count)];
+    let (mut response, count) = encode_messages(messages, subscriber.has_fingerprints)?;
+    inner.consume_messages(count);
+    response.append((encode_cursor(inner.cursor(), subscriber.client.committee()), is_end))?;
+    Ok(response)
 }

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
-use std::vec;
+use std::{iter, vec};
 
 use rivenhall_api::MAX_SUBJECT_PATTERNS;
 use rivenhall_protocol::{Cursor, InvalidInput, MessageId, NodeId, SubjectPattern};
@@ -142,8 +142,19 @@ impl Subscriber {
     /// Returns the next message if it arrived together with the previous one.
     pub fn try_read_message(&mut self) -> Option<DeliveredMessage> {
         let message = self.messages.next()?;
-        self.advance_cursor(std::slice::from_ref(&message));
+        self.advance_cursor(iter::once(message.id()));
         Some(message)
+    }
+
+    /// The unread messages that arrived together with the previous one. The cursor does not cover them.
+    pub fn peek_messages(&self) -> &[DeliveredMessage] {
+        self.messages.as_slice()
+    }
+
+    /// Marks the first `count` of [`Self::peek_messages`] as read.
+    pub fn consume_messages(&mut self, count: usize) {
+        let ids = Vec::from_iter(self.messages.by_ref().take(count).map(|message| message.id()));
+        self.advance_cursor(ids.iter().copied());
     }
 
     /// Waits for the next message, and returns it with those that arrived together with it.
@@ -151,7 +162,7 @@ impl Subscriber {
     pub async fn read_batch(&mut self) -> Result<Vec<DeliveredMessage>, Error> {
         poll_fn(|context| self.poll_ready(context)).await?;
         let messages: Vec<_> = std::mem::take(&mut self.messages).collect();
-        self.advance_cursor(&messages);
+        self.advance_cursor(messages.iter().map(DeliveredMessage::id));
         Ok(messages)
     }
 
@@ -197,13 +208,12 @@ impl Subscriber {
             }
             self.messages = update.messages.into_iter();
             self.batch_ends = update.batch_ends.into();
-            self.advance_cursor(&[]);
+            self.advance_cursor(iter::empty());
         }
         Poll::Ready(Ok(()))
     }
 
-    fn advance_cursor(&mut self, returned: &[DeliveredMessage]) {
-        let ids = returned.iter().map(DeliveredMessage::id);
+    fn advance_cursor(&mut self, ids: impl Iterator<Item = MessageId> + Clone) {
         self.observed.extend(ids.clone());
         self.cursor.extend(ids);
         let unread_count = self.messages.len();

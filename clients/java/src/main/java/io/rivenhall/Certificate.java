@@ -39,8 +39,7 @@ public final class Certificate {
    */
   public static Certificate fromJson(String json, Path committeeFile) {
     Encoder request = new Encoder().writeString(json).writeString(committeeFile.toString());
-    return new Certificate(
-        Decoder.open(Native.parseCertificate(Native.NO_HANDLE, request.toBytes())));
+    return new Certificate(request.call(Native::parseCertificate, Native.NO_HANDLE));
   }
 
   /** {@return the document that {@link #fromJson} and {@code rivenhall certificate verify} read} */
@@ -58,7 +57,7 @@ public final class Certificate {
   public void verifyPayload(byte[] candidate) {
     if (payload == null) {
       Encoder request = new Encoder().writeString(json).writeBytes(candidate);
-      Decoder.open(Native.verifyPayload(Native.NO_HANDLE, request.toBytes()));
+      request.call(Native::verifyPayload, Native.NO_HANDLE);
     } else if (!Arrays.equals(payload, candidate)) {
       throw new InvalidCertificateException("the payload differs from the disclosed one");
     }

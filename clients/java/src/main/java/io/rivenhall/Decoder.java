@@ -17,18 +17,15 @@ final class Decoder {
   /** The variant {@code Error::Interrupted}. */
   private static final int INTERRUPTED = 0;
 
-  final byte[] buffer;
+  private final byte[] buffer;
   private int offset;
 
   private Decoder(byte[] buffer) {
     this.buffer = buffer;
   }
 
-  /** Throws the response's error, if it is one. A response without a value is null. */
+  /** Throws the response's error, if it is one. */
   static Decoder open(byte[] response) {
-    if (response == null) {
-      return null;
-    }
     Decoder input = new Decoder(response);
     if (input.readBoolean()) {
       throw input.readException();
@@ -38,7 +35,7 @@ final class Decoder {
 
   /** Like {@link #open}, for a method that waits. */
   static Decoder openInterruptibly(byte[] response) throws InterruptedException {
-    if (response != null && response[0] == 1 && response[1] == INTERRUPTED) {
+    if (response[0] == 1 && response[1] == INTERRUPTED) {
       throw new InterruptedException();
     }
     return open(response);
@@ -80,7 +77,7 @@ final class Decoder {
   }
 
   /** Returns the offset of the skipped bytes. */
-  int skipBytes(int count) {
+  private int skipBytes(int count) {
     offset += count;
     return offset - count;
   }

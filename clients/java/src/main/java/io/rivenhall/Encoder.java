@@ -10,7 +10,12 @@ import java.util.function.BiConsumer;
 
 /** Writes a request in the postcard format: varints, and a length before each string or list. */
 final class Encoder {
-  private byte[] buffer = new byte[64];
+  private static final int INITIAL_BYTES = 64;
+
+  /** Above the size of a batch, unless it has a very large message. */
+  private static final int MAX_RETAINED_BYTES = 1 << 20;
+
+  private byte[] buffer = new byte[INITIAL_BYTES];
   private int length;
 
   Encoder writeLong(long value) {
@@ -27,7 +32,12 @@ final class Encoder {
   }
 
   Encoder writeBytes(byte[] value) {
-    writeLong(value.length).reserveBytes(value.length);
+    return writeLong(value.length).writeEncoding(value);
+  }
+
+  /** Appends the result of {@link #toBytes}. */
+  Encoder writeEncoding(byte[] value) {
+    reserveBytes(value.length);
     System.arraycopy(value, 0, buffer, length, value.length);
     length += value.length;
     return this;
@@ -47,10 +57,14 @@ final class Encoder {
   }
 
   Encoder writeDuration(Duration value) {
+    return writeLong(validateDuration(value).getSeconds()).writeLong(value.getNano());
+  }
+
+  static Duration validateDuration(Duration value) {
     if (value.isNegative()) {
       throw new InvalidInputException("invalid duration " + value + ": expected at least 0");
     }
-    return writeLong(value.getSeconds()).writeLong(value.getNano());
+    return value;
   }
 
   Encoder writeNodeId(int node) {
@@ -87,11 +101,38 @@ final class Encoder {
     return writeList(requirements, (output, requirement) -> requirement.encode(output));
   }
 
-  byte[] toBytes() {
-    return length == buffer.length ? buffer : Arrays.copyOf(buffer, length);
+  int getLength() {
+    return length;
   }
 
-  /** A large last field fits exactly, so that {@link #toBytes} does not copy it again. */
+  /** Discards what was written after the first {@code length} bytes. */
+  void truncate(int length) {
+    this.length = length;
+  }
+
+  byte[] toBytes() {
+    return Arrays.copyOf(buffer, length);
+  }
+
+  /**
+   * Throws the method's error. The response shares the buffer, so read it before the next write.
+   */
+  Decoder call(Native.Method method, long handle) {
+    return Decoder.open(exchangeBuffer(method, handle));
+  }
+
+  /** Like {@link #call}, for a method that waits. */
+  Decoder callInterruptibly(Native.Method method, long handle) throws InterruptedException {
+    return Decoder.openInterruptibly(exchangeBuffer(method, handle));
+  }
+
+  private byte[] exchangeBuffer(Native.Method method, long handle) {
+    byte[] response = method.call(handle, buffer, length);
+    buffer = response.length <= MAX_RETAINED_BYTES ? response : new byte[INITIAL_BYTES];
+    length = 0;
+    return response;
+  }
+
   private void reserveBytes(int count) {
     if (count > buffer.length - length) {
       buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(length, count), 2 * length));

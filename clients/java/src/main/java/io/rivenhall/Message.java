@@ -1,8 +1,6 @@
 package io.rivenhall;
 
-import java.nio.ByteBuffer;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -10,19 +8,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 
-/** A delivered message. It keeps the buffer of its batch in memory; {@link #payload} does not. */
+/** A delivered message. */
 public final class Message {
   private final int sender;
   private final long sequence;
   private final long producerSequence;
   private final long timestampUnixMs;
   private final Origin origin;
-  private final byte[] buffer;
-  private final int payloadOffset;
-  private final int payloadLength;
+  private final byte[] payload;
 
-  /** -1 unless the subscription requests fingerprints. */
-  private final int fingerprintOffset;
+  /** Null unless the subscription requests fingerprints. */
+  private final byte[] fingerprint;
 
   private final Details details;
 
@@ -60,10 +56,8 @@ public final class Message {
         input.readBoolean()
             ? new Origin(input.readString(), input.readString(), input.readString())
             : previous.origin;
-    buffer = input.buffer;
-    payloadLength = input.readInt();
-    payloadOffset = input.skipBytes(payloadLength);
-    fingerprintOffset = input.readBoolean() ? input.skipBytes(Decoder.FINGERPRINT_BYTES) : -1;
+    payload = input.readBytes();
+    fingerprint = input.readBoolean() ? input.readBytes(Decoder.FINGERPRINT_BYTES) : null;
     details = input.readBoolean() ? Details.decode(input) : Details.PLAIN;
   }
 
@@ -95,19 +89,14 @@ public final class Message {
     return origin.subject();
   }
 
-  /** {@return a copy of the plaintext, if {@link #access} is readable} */
+  /** {@return the plaintext, if {@link #access} is readable} It is no copy, so do not modify it. */
   public byte[] payload() {
-    return Arrays.copyOfRange(buffer, payloadOffset, payloadOffset + payloadLength);
-  }
-
-  /** {@return a read-only view of {@link #payload}, which saves the copy} */
-  public ByteBuffer payloadBuffer() {
-    return ByteBuffer.wrap(buffer, payloadOffset, payloadLength).slice().asReadOnlyBuffer();
+    return payload;
   }
 
   /** {@return what the certificate covers: for a private message, its envelope} */
   public byte[] certifiedPayload() {
-    return details.envelope() == null ? payload() : details.envelope().clone();
+    return details.envelope() == null ? payload : details.envelope();
   }
 
   /**
@@ -115,9 +104,8 @@ public final class Message {
    * call hashes the payload, unless the subscription requests fingerprints.
    */
   public String fingerprint() {
-    if (fingerprintOffset >= 0) {
-      return HexFormat.of()
-          .formatHex(buffer, fingerprintOffset, fingerprintOffset + Decoder.FINGERPRINT_BYTES);
+    if (fingerprint != null) {
+      return HexFormat.of().formatHex(fingerprint);
     }
     Encoder request =
         new Encoder()
@@ -128,8 +116,7 @@ public final class Message {
             .writeRequirements(requires())
             .writeHeaders(Objects.requireNonNullElse(details.allHeaders(), headers()))
             .writeBytes(certifiedPayload());
-    return Decoder.open(Native.computeFingerprint(Native.NO_HANDLE, request.toBytes()))
-        .readFingerprint();
+    return request.call(Native::computeFingerprint, Native.NO_HANDLE).readFingerprint();
   }
 
   /** {@return the messages that every node delivers first} */
@@ -167,6 +154,6 @@ public final class Message {
   @Override
   public String toString() {
     return "Message[%s %s/%s/%s %s, %s bytes]"
-        .formatted(id(), firm(), producer(), producerSequence, subject(), payloadLength);
+        .formatted(id(), firm(), producer(), producerSequence, subject(), payload.length);
   }
 }

@@ -1,6 +1,6 @@
 package io.rivenhall;
 
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -12,13 +12,15 @@ public final class MessageBatch implements Iterable<Message> {
   private final List<Message> messages;
 
   MessageBatch(Decoder input) {
+    List<Message> decoded = new ArrayList<>();
+    Message previous = null;
+    while (input.readBoolean()) {
+      previous = new Message(input, previous);
+      decoded.add(previous);
+    }
+    messages = Collections.unmodifiableList(decoded);
     cursor = new Cursor(input);
     isEndOfSubscription = input.readBoolean();
-    Message[] decoded = new Message[input.readInt()];
-    for (int index = 0; index < decoded.length; index++) {
-      decoded[index] = new Message(input, index == 0 ? null : decoded[index - 1]);
-    }
-    messages = Collections.unmodifiableList(Arrays.asList(decoded));
   }
 
   MessageBatch(Cursor cursor) {

@@ -26,9 +26,7 @@ public record MessageId(int sender, long sequence) implements MessageKey {
    * @param text such as {@code 3:1042}
    */
   public static MessageId parse(String text) {
-    return decode(
-        Decoder.open(
-            Native.parseMessageId(Native.NO_HANDLE, new Encoder().writeString(text).toBytes())));
+    return decode(new Encoder().writeString(text).call(Native::parseMessageId, Native.NO_HANDLE));
   }
 
   static int validateNodeId(int node) {

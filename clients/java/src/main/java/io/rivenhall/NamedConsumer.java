@@ -17,7 +17,7 @@ public final class NamedConsumer implements AutoCloseable {
 
   /** {@return what the nodes had when the consumer was opened, merged with every later commit} */
   public Cursor getCursor() {
-    return new Cursor(Decoder.open(Native.getCommittedCursor(handle, Native.NO_REQUEST)));
+    return new Cursor(new Encoder().call(Native::getCommittedCursor, handle));
   }
 
   /**
@@ -26,7 +26,7 @@ public final class NamedConsumer implements AutoCloseable {
    * @param cursor one that the application has stored
    */
   public void commit(Cursor cursor) {
-    Decoder.open(Native.commit(handle, new Encoder().writeCursor(cursor).toBytes()));
+    new Encoder().writeCursor(cursor).call(Native::commit, handle);
   }
 
   /**
@@ -36,7 +36,7 @@ public final class NamedConsumer implements AutoCloseable {
    * @throws InterruptedException if the thread is interrupted; the commits are still sent
    */
   public void flush() throws InterruptedException {
-    Decoder.openInterruptibly(Native.flushCommits(handle, Native.NO_REQUEST));
+    new Encoder().callInterruptibly(Native::flushCommits, handle);
   }
 
   /**
@@ -53,7 +53,7 @@ public final class NamedConsumer implements AutoCloseable {
     } catch (ClosedException error) {
       // Closing twice is allowed.
     } finally {
-      Native.release(handle, Native.NO_REQUEST);
+      Native.releaseHandle(handle);
       client.unregisterChild(this);
     }
   }

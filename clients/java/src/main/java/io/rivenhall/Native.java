@@ -12,13 +12,25 @@ import java.nio.file.Path;
  */
 final class Native {
   static final long NO_HANDLE = 0;
-  static final byte[] NO_REQUEST = {};
 
   static {
     loadLibrary();
   }
 
+  /**
+   * Reads a request from the first {@code length} bytes of {@code buffer}. Returns {@code buffer}
+   * with the response in it, or a new array if that does not fit.
+   */
+  interface Method {
+    byte[] call(long handle, byte[] buffer, int length);
+  }
+
   private Native() {}
+
+  /** Ends the waits on the handle's object, and frees it once they have returned. */
+  static void releaseHandle(long handle) {
+    new Encoder().call(Native::release, handle);
+  }
 
   private static void loadLibrary() {
     String platform = System.getProperty("os.name") + "-" + System.getProperty("os.arch");
@@ -42,64 +54,66 @@ final class Native {
     }
   }
 
-  static native byte[] release(long handle, byte[] request);
+  static native byte[] release(long handle, byte[] buffer, int length);
 
-  static native byte[] connect(long handle, byte[] request);
+  static native byte[] connect(long handle, byte[] buffer, int length);
 
-  static native byte[] parseMessageId(long handle, byte[] request);
+  static native byte[] parseMessageId(long handle, byte[] buffer, int length);
 
-  static native byte[] parseRequirement(long handle, byte[] request);
+  static native byte[] parseRequirement(long handle, byte[] buffer, int length);
 
-  static native byte[] parseCursor(long handle, byte[] request);
+  static native byte[] parseCursor(long handle, byte[] buffer, int length);
 
-  static native byte[] getObservedCursor(long handle, byte[] request);
+  static native byte[] getObservedCursor(long handle, byte[] buffer, int length);
 
-  static native byte[] getCurrentCursor(long handle, byte[] request);
+  static native byte[] getCurrentCursor(long handle, byte[] buffer, int length);
 
-  static native byte[] findCursor(long handle, byte[] request);
+  static native byte[] findCursor(long handle, byte[] buffer, int length);
 
-  static native byte[] getMessage(long handle, byte[] request);
+  static native byte[] getMessage(long handle, byte[] buffer, int length);
 
-  static native byte[] getStatus(long handle, byte[] request);
+  static native byte[] getStatus(long handle, byte[] buffer, int length);
 
-  static native byte[] getProducer(long handle, byte[] request);
+  static native byte[] getProducer(long handle, byte[] buffer, int length);
 
-  static native byte[] getEvidence(long handle, byte[] request);
+  static native byte[] getEvidence(long handle, byte[] buffer, int length);
 
-  static native byte[] getCertificate(long handle, byte[] request);
+  static native byte[] getCertificate(long handle, byte[] buffer, int length);
 
-  static native byte[] parseCertificate(long handle, byte[] request);
+  static native byte[] parseCertificate(long handle, byte[] buffer, int length);
 
-  static native byte[] verifyPayload(long handle, byte[] request);
+  static native byte[] verifyPayload(long handle, byte[] buffer, int length);
 
-  static native byte[] computeFingerprint(long handle, byte[] request);
+  static native byte[] computeFingerprint(long handle, byte[] buffer, int length);
 
-  static native byte[] createProducer(long handle, byte[] request);
+  static native byte[] createProducer(long handle, byte[] buffer, int length);
 
-  static native byte[] publish(long handle, byte[] request);
+  static native byte[] validateDetails(long handle, byte[] buffer, int length);
 
-  static native byte[] readOutcomes(long handle, byte[] request);
+  static native byte[] publish(long handle, byte[] buffer, int length);
 
-  static native byte[] getStopFailure(long handle, byte[] request);
+  static native byte[] readOutcomes(long handle, byte[] buffer, int length);
 
-  static native byte[] resume(long handle, byte[] request);
+  static native byte[] getStopFailure(long handle, byte[] buffer, int length);
 
-  static native byte[] getCounters(long handle, byte[] request);
+  static native byte[] resume(long handle, byte[] buffer, int length);
 
-  static native byte[] subscribe(long handle, byte[] request);
+  static native byte[] getCounters(long handle, byte[] buffer, int length);
 
-  static native byte[] poll(long handle, byte[] request);
+  static native byte[] subscribe(long handle, byte[] buffer, int length);
 
-  static native byte[] openConsumer(long handle, byte[] request);
+  static native byte[] poll(long handle, byte[] buffer, int length);
 
-  static native byte[] listConsumers(long handle, byte[] request);
+  static native byte[] openConsumer(long handle, byte[] buffer, int length);
 
-  static native byte[] getCommittedCursor(long handle, byte[] request);
+  static native byte[] listConsumers(long handle, byte[] buffer, int length);
 
-  static native byte[] commit(long handle, byte[] request);
+  static native byte[] getCommittedCursor(long handle, byte[] buffer, int length);
 
-  static native byte[] flushCommits(long handle, byte[] request);
+  static native byte[] commit(long handle, byte[] buffer, int length);
+
+  static native byte[] flushCommits(long handle, byte[] buffer, int length);
 
   /** Exists only in a library with the Cargo feature {@code testing}. */
-  static native byte[] injectPanic(long handle, byte[] request);
+  static native byte[] injectPanic(long handle, byte[] buffer, int length);
 }

@@ -1,12 +1,9 @@
 package io.rivenhall;
 
 import java.time.Duration;
-import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Numbers messages consecutively, and retries each under its number until it has an outcome.
@@ -19,45 +16,30 @@ import java.util.concurrent.locks.ReentrantLock;
  * all later futures, and must not wait for one.
  */
 public final class Producer implements AutoCloseable {
-  /** The window does not count completed messages whose futures wait for a slow action. */
-  private static final int MAX_PENDING_COUNT = 1 << 20;
-
   private final RivenhallClient client;
   private final long handle;
   private final long outcomesHandle;
-  private final Thread completionThread = new Thread(this::completeFutures, "rivenhall-producer");
-
-  /** Keeps {@link #futures} in the order of the native queue of outcomes. */
-  private final ReentrantLock publishLock = new ReentrantLock();
-
-  private final Deque<ReceiptFuture> futures = new ConcurrentLinkedDeque<>();
-  private final Object completionMonitor = new Object();
-  private volatile long publishedCount;
-  private volatile long completedCount;
+  private final PublishQueue queue;
+  private final Thread senderThread = new Thread(this::sendBatches, "rivenhall-sender");
+  private final Thread completionThread = new Thread(this::completeFutures, "rivenhall-completion");
   private volatile Throwable abortCause;
 
   /** The lowest number without a receipt. */
   private volatile long expectedSequence;
 
-  private static final class ReceiptFuture extends CompletableFuture<Receipt> {
-    @Override
-    public boolean cancel(boolean mayInterruptIfRunning) {
-      return false;
-    }
-  }
-
   private Producer(RivenhallClient client, Decoder input, long firstSequence) {
     this.client = client;
     handle = input.readLong();
     outcomesHandle = input.readLong();
+    queue = new PublishQueue(input.readLong());
     expectedSequence = firstSequence;
+    senderThread.setDaemon(true);
     completionThread.setDaemon(true);
   }
 
   /**
-   * Gives a message the next number and queues it. This blocks only while the window is full, and
-   * to fetch the keys of a private message's readers. If it throws, the message is not queued and
-   * has used no number.
+   * Queues a message, which gets the next number. This blocks only while the window is full. If it
+   * throws, the message is not queued and has used no number.
    *
    * @param publication the message
    * @return its receipt, or a {@link RefusedException} or an {@link UnknownOutcomeException}; the
@@ -67,26 +49,11 @@ public final class Producer implements AutoCloseable {
    * @throws ClosedException if the producer is closed before the message is queued
    */
   public CompletableFuture<Receipt> publish(Publication publication) throws InterruptedException {
-    byte[] request = publication.encoding;
-    waitForCompletions(publishedCount - MAX_PENDING_COUNT);
-    ReceiptFuture future = new ReceiptFuture();
-    publishLock.lockInterruptibly();
-    try {
-      futures.addLast(future);
-      try {
-        Decoder.openInterruptibly(Native.publish(handle, request));
-      } catch (InterruptedException | InvalidInputException | ClosedException error) {
-        futures.removeLast();
-        throw error;
-      } catch (RuntimeException | Error error) {
-        // The message may be queued. Its future is the last, so no other gets a wrong outcome.
-        abort(error);
-      }
-      publishedCount++;
-      return future;
-    } finally {
-      publishLock.unlock();
+    if (publication.details != null) {
+      new Encoder().writeEncoding(publication.details).call(Native::validateDetails, handle);
     }
+    return queue.addMessage(
+        publication.subject, publication.details, publication.payload, isCompletionThread());
   }
 
   /**
@@ -99,7 +66,7 @@ public final class Producer implements AutoCloseable {
    */
   public CompletableFuture<Receipt> publish(String subject, byte[] payload)
       throws InterruptedException {
-    return publish(Publication.of(subject, payload));
+    return queue.addMessage(subject, null, payload, isCompletionThread());
   }
 
   /**
@@ -110,10 +77,10 @@ public final class Producer implements AutoCloseable {
    * @throws InterruptedException if the thread is interrupted; the messages stay in flight
    */
   public void flush() throws InterruptedException {
-    if (Thread.currentThread() == completionThread) {
+    if (isCompletionThread()) {
       throw new IllegalStateException("flush() would deadlock in an action on a receipt's future");
     }
-    waitForCompletions(publishedCount);
+    queue.waitUntilCompleted();
     PublishException.Failure failure = getStopFailure();
     if (failure != null) {
       throw new ProducerStoppedException(failure);
@@ -130,7 +97,9 @@ public final class Producer implements AutoCloseable {
    * @throws InterruptedException if the thread is interrupted
    */
   public long resume() throws InterruptedException {
-    return Decoder.openInterruptibly(Native.resume(handle, Native.NO_REQUEST)).readLong();
+    // The messages that follow a failed one must fail too, and not take its number.
+    queue.waitUntilSent();
+    return new Encoder().callInterruptibly(Native::resume, handle).readLong();
   }
 
   /** {@return whether a message has failed since the last {@link #resume}} */
@@ -140,7 +109,7 @@ public final class Producer implements AutoCloseable {
 
   /** {@return the totals since the producer was created} */
   public ProducerCounters getCounters() {
-    return ProducerCounters.decode(Decoder.open(Native.getCounters(handle, Native.NO_REQUEST)));
+    return ProducerCounters.decode(new Encoder().call(Native::getCounters, handle));
   }
 
   /**
@@ -150,9 +119,9 @@ public final class Producer implements AutoCloseable {
    */
   @Override
   public void close() {
-    Native.release(handle, Native.NO_REQUEST);
+    queue.close();
     try {
-      if (Thread.currentThread() != completionThread) {
+      if (!isCompletionThread()) {
         completionThread.join();
       }
     } catch (InterruptedException error) {
@@ -163,30 +132,22 @@ public final class Producer implements AutoCloseable {
   private PublishException.Failure getStopFailure() {
     return abortCause != null
         ? getAbortFailure()
-        : Decoder.open(Native.getStopFailure(handle, Native.NO_REQUEST))
+        : new Encoder()
+            .call(Native::getStopFailure, handle)
             .readNullable(PublishException.Failure::decode);
   }
 
-  private void waitForCompletions(long count) throws InterruptedException {
-    if (completedCount < count && Thread.currentThread() != completionThread) {
-      synchronized (completionMonitor) {
-        while (completedCount < count) {
-          completionMonitor.wait();
-        }
-      }
-    }
+  private boolean isCompletionThread() {
+    return Thread.currentThread() == completionThread;
   }
 
-  private void setCompletedCount(long count) {
-    synchronized (completionMonitor) {
-      completedCount = count;
-      completionMonitor.notifyAll();
-    }
-  }
-
+  /** Only the messages that the Rust producer already has can still get their outcome. */
   private void abort(Throwable cause) {
-    abortCause = cause;
-    Native.release(handle, Native.NO_REQUEST);
+    if (abortCause == null) {
+      abortCause = cause;
+    }
+    queue.close();
+    Native.releaseHandle(handle);
   }
 
   private PublishException.Failure getAbortFailure() {
@@ -194,35 +155,47 @@ public final class Producer implements AutoCloseable {
     return new PublishException.Failure(description, "INTERNAL", "INTERNAL", expectedSequence);
   }
 
-  private void completeFutures() {
+  private void sendBatches() {
     try {
-      while (completeNextFutures()) {}
+      for (Encoder batch = new Encoder(); (batch = queue.takeBatch(batch)) != null; ) {
+        batch.call(Native::publish, handle);
+      }
+      Native.releaseHandle(handle);
     } catch (RuntimeException | Error error) {
       abort(error);
     }
-    // The handle is released, so a publish that takes the lock from now on queues nothing.
-    publishLock.lock();
-    List<ReceiptFuture> unresolved = List.copyOf(futures);
-    publishLock.unlock();
-    for (ReceiptFuture future : unresolved) {
-      future.completeExceptionally(new UnknownOutcomeException(getAbortFailure()));
+  }
+
+  private void completeFutures() {
+    List<CompletableFuture<Receipt>> futures = List.of();
+    try {
+      Encoder request = new Encoder();
+      // There is no outcome only once the handle is released and all have been read.
+      do {
+        Decoder outcomes = request.call(Native::readOutcomes, outcomesHandle);
+        futures = queue.takeFutures(outcomes.readInt());
+        applyOutcomes(outcomes, futures);
+        queue.markCompleted();
+      } while (!futures.isEmpty());
+    } catch (RuntimeException | Error error) {
+      abort(error);
     }
-    setCompletedCount(Long.MAX_VALUE);
-    Native.release(outcomesHandle, Native.NO_REQUEST);
+    for (var unresolved : List.of(futures, queue.takeFutures(Integer.MAX_VALUE))) {
+      unresolved.forEach(
+          it -> it.completeExceptionally(new UnknownOutcomeException(getAbortFailure())));
+    }
+    queue.markCompleted();
+    Native.releaseHandle(outcomesHandle);
     client.unregisterChild(this);
   }
 
-  /** Returns false once the producer is closed and has no further outcome. */
-  private boolean completeNextFutures() {
-    Decoder input = Decoder.open(Native.readOutcomes(outcomesHandle, Native.NO_REQUEST));
-    int count = input.readInt();
-    for (int index = 0; index < count; index++) {
-      ReceiptFuture future = futures.getFirst();
+  private void applyOutcomes(Decoder input, List<CompletableFuture<Receipt>> futures) {
+    Receipt receipt = null;
+    for (CompletableFuture<Receipt> future : futures) {
       // The cases follow the variants of `OutcomeFields` in `producer.rs`.
       switch (input.readInt()) {
         case 0 -> {
-          Receipt receipt = new Receipt(input);
-          expectedSequence = receipt.producerSequence() + 1;
+          receipt = new Receipt(input);
           future.complete(receipt);
         }
         case 1 ->
@@ -232,10 +205,10 @@ public final class Producer implements AutoCloseable {
             future.completeExceptionally(
                 new UnknownOutcomeException(PublishException.Failure.decode(input)));
       }
-      futures.removeFirst();
     }
-    setCompletedCount(completedCount + count);
-    return count > 0;
+    if (receipt != null) {
+      expectedSequence = receipt.producerSequence() + 1;
+    }
   }
 
   /** Builds a {@link Producer}. {@link RivenhallClient#newProducer} returns one. */
@@ -363,8 +336,9 @@ public final class Producer implements AutoCloseable {
               .writeNullable(attachObserved, Encoder::writeBoolean)
               .writeBoolean(requestCertificates)
               .writeNullable(preferredNode, Encoder::writeNodeId);
-      Decoder response = Decoder.open(Native.createProducer(client.handle, request.toBytes()));
+      Decoder response = request.call(Native::createProducer, client.handle);
       Producer producer = new Producer(client, response, firstSequence);
+      producer.senderThread.start();
       producer.completionThread.start();
       return client.registerChild(producer, producer::close);
     }

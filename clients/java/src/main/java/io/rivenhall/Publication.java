@@ -9,10 +9,16 @@ import java.util.TreeMap;
 
 /** An immutable message to publish. It has its own copy of the payload. */
 public final class Publication {
-  final byte[] encoding;
+  final String subject;
+  final byte[] payload;
 
-  private Publication(byte[] encoding) {
-    this.encoding = encoding;
+  /** The encoding of {@code PublicationDetails} in {@code producer.rs}, or null if it has none. */
+  final byte[] details;
+
+  private Publication(String subject, byte[] payload, byte[] details) {
+    this.subject = Objects.requireNonNull(subject, "subject");
+    this.payload = payload.clone();
+    this.details = details;
   }
 
   /**
@@ -22,7 +28,7 @@ public final class Publication {
    * @param payload any bytes
    */
   public static Publication of(String subject, byte[] payload) {
-    return builder(subject, payload).build();
+    return new Publication(subject, payload, null);
   }
 
   /**
@@ -109,15 +115,15 @@ public final class Publication {
     /** {@return the publication} */
     public Publication build() {
       return new Publication(
+          subject,
+          payload,
           new Encoder()
-              .writeString(subject)
               .writeHeaders(headers)
               .writeNullable(readers, (output, it) -> output.writeList(it, Encoder::writeString))
               .writeRequirements(requires)
               .writeList(
                   afterIds, (output, id) -> output.writeLong(id.sender()).writeLong(id.sequence()))
               .writeList(afterCursors, Encoder::writeCursor)
-              .writeBytes(payload)
               .toBytes());
     }
   }

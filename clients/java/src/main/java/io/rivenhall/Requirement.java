@@ -15,9 +15,7 @@ public record Requirement(String firm, String producer, long producerSequence)
    * @param text such as {@code firm-0/payments/1}
    */
   public static Requirement parse(String text) {
-    return decode(
-        Decoder.open(
-            Native.parseRequirement(Native.NO_HANDLE, new Encoder().writeString(text).toBytes())));
+    return decode(new Encoder().writeString(text).call(Native::parseRequirement, Native.NO_HANDLE));
   }
 
   static Requirement decode(Decoder input) {

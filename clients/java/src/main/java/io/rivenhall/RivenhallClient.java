@@ -41,9 +41,8 @@ public final class RivenhallClient implements AutoCloseable {
    * @throws InterruptedException if the thread is interrupted
    */
   public static RivenhallClient connect(Path profile) throws InterruptedException {
-    byte[] request = new Encoder().writeString(profile.toString()).toBytes();
-    return new RivenhallClient(
-        Decoder.openInterruptibly(Native.connect(Native.NO_HANDLE, request)));
+    Encoder request = new Encoder().writeString(profile.toString());
+    return new RivenhallClient(request.callInterruptibly(Native::connect, Native.NO_HANDLE));
   }
 
   /** {@return the name of the client's firm} */
@@ -74,8 +73,8 @@ public final class RivenhallClient implements AutoCloseable {
    * @throws InterruptedException if the thread is interrupted
    */
   public NamedConsumer openConsumer(String name, Duration timeout) throws InterruptedException {
-    byte[] request = new Encoder().writeString(name).writeDuration(timeout).toBytes();
-    Decoder response = Decoder.openInterruptibly(Native.openConsumer(handle, request));
+    Encoder request = new Encoder().writeString(name).writeDuration(timeout);
+    Decoder response = request.callInterruptibly(Native::openConsumer, handle);
     NamedConsumer consumer = new NamedConsumer(this, response.readLong());
     return registerChild(consumer, consumer::close);
   }
@@ -86,7 +85,8 @@ public final class RivenhallClient implements AutoCloseable {
    * @throws InterruptedException if the thread is interrupted
    */
   public List<NodeResponse<List<ConsumerStatus>>> listConsumers() throws InterruptedException {
-    return Decoder.openInterruptibly(Native.listConsumers(handle, Native.NO_REQUEST))
+    return new Encoder()
+        .callInterruptibly(Native::listConsumers, handle)
         .readNodeResponses(input -> input.readList(ConsumerStatus::decode));
   }
 
@@ -111,7 +111,7 @@ public final class RivenhallClient implements AutoCloseable {
 
   /** {@return the cursor that covers what this client has read or received a receipt for} */
   public Cursor getObservedCursor() {
-    return new Cursor(Decoder.open(Native.getObservedCursor(handle, Native.NO_REQUEST)));
+    return new Cursor(new Encoder().call(Native::getObservedCursor, handle));
   }
 
   /**
@@ -121,8 +121,8 @@ public final class RivenhallClient implements AutoCloseable {
    * @throws InterruptedException if the thread is interrupted
    */
   public Cursor getCurrentCursor(Duration timeout) throws InterruptedException {
-    byte[] request = new Encoder().writeDuration(timeout).toBytes();
-    return new Cursor(Decoder.openInterruptibly(Native.getCurrentCursor(handle, request)));
+    Encoder request = new Encoder().writeDuration(timeout);
+    return new Cursor(request.callInterruptibly(Native::getCurrentCursor, handle));
   }
 
   /**
@@ -168,8 +168,8 @@ public final class RivenhallClient implements AutoCloseable {
    * @throws InterruptedException if the thread is interrupted
    */
   public MessageBatch getMessageWithCursor(MessageKey key) throws InterruptedException {
-    byte[] request = new Encoder().writeString(key.toString()).toBytes();
-    return new MessageBatch(Decoder.openInterruptibly(Native.getMessage(handle, request)));
+    Encoder request = new Encoder().writeString(key.toString());
+    return new MessageBatch(request.callInterruptibly(Native::getMessage, handle));
   }
 
   /**
@@ -204,8 +204,9 @@ public final class RivenhallClient implements AutoCloseable {
    */
   public List<NodeResponse<ProducerStatus>> getProducerStatus(String producerFirm, String name)
       throws InterruptedException {
-    byte[] request = new Encoder().writeString(producerFirm).writeString(name).toBytes();
-    return Decoder.openInterruptibly(Native.getProducer(handle, request))
+    Encoder request = new Encoder().writeString(producerFirm).writeString(name);
+    return request
+        .callInterruptibly(Native::getProducer, handle)
         .readNodeResponses(ProducerStatus::decode);
   }
 
@@ -215,8 +216,7 @@ public final class RivenhallClient implements AutoCloseable {
    * @throws InterruptedException if the thread is interrupted
    */
   public NodeStatus getStatus() throws InterruptedException {
-    return NodeStatus.decode(
-        Decoder.openInterruptibly(Native.getStatus(handle, Native.NO_REQUEST)));
+    return NodeStatus.decode(new Encoder().callInterruptibly(Native::getStatus, handle));
   }
 
   /**
@@ -227,15 +227,15 @@ public final class RivenhallClient implements AutoCloseable {
    * @throws InterruptedException if the thread is interrupted
    */
   public String getEvidence(int node) throws InterruptedException {
-    byte[] request = new Encoder().writeNodeId(node).toBytes();
-    return Decoder.openInterruptibly(Native.getEvidence(handle, request)).readString();
+    Encoder request = new Encoder().writeNodeId(node);
+    return request.callInterruptibly(Native::getEvidence, handle).readString();
   }
 
   /** Ends the running look-ups, and closes every producer, subscriber and consumer. */
   @Override
   public void close() {
     isClosed = true;
-    Native.release(handle, Native.NO_REQUEST);
+    Native.releaseHandle(handle);
     RivenhallException failure = null;
     for (Runnable closeChild : children.values()) {
       try {
@@ -264,18 +264,18 @@ public final class RivenhallClient implements AutoCloseable {
   }
 
   private Cursor mergeTokens(List<String> tokens) {
-    byte[] request = new Encoder().writeList(tokens, Encoder::writeString).toBytes();
-    return new Cursor(Decoder.open(Native.parseCursor(handle, request)));
+    Encoder request = new Encoder().writeList(tokens, Encoder::writeString);
+    return new Cursor(request.call(Native::parseCursor, handle));
   }
 
   private Cursor findCursor(boolean isAge, Duration time, Duration timeout)
       throws InterruptedException {
     Encoder request = new Encoder().writeBoolean(isAge).writeDuration(time).writeDuration(timeout);
-    return new Cursor(Decoder.openInterruptibly(Native.findCursor(handle, request.toBytes())));
+    return new Cursor(request.callInterruptibly(Native::findCursor, handle));
   }
 
   private Certificate getCertificate(MessageKey key, boolean disclose) throws InterruptedException {
-    byte[] request = new Encoder().writeString(key.toString()).writeBoolean(disclose).toBytes();
-    return new Certificate(Decoder.openInterruptibly(Native.getCertificate(handle, request)));
+    Encoder request = new Encoder().writeString(key.toString()).writeBoolean(disclose);
+    return new Certificate(request.callInterruptibly(Native::getCertificate, handle));
   }
 }

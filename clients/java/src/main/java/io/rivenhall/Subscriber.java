@@ -16,6 +16,10 @@ public final class Subscriber implements AutoCloseable {
   private final RivenhallClient client;
   private final long handle;
   private final ReentrantLock pollLock = new ReentrantLock();
+
+  /** Its buffer is reused for each batch. Guarded by {@link #pollLock}. */
+  private final Encoder request = new Encoder();
+
   private volatile Cursor cursor;
 
   private Subscriber(RivenhallClient client, Decoder input) {
@@ -48,19 +52,17 @@ public final class Subscriber implements AutoCloseable {
     if (maxCount < 1) {
       throw new InvalidInputException("invalid maxCount " + maxCount + ": expected at least 1");
     }
-    byte[] request = new Encoder().writeLong(maxCount).writeDuration(timeout).toBytes();
+    Duration remaining = Encoder.validateDuration(timeout);
     if (!pollLock.tryLock(0, TimeUnit.NANOSECONDS)) {
       long startNanos = System.nanoTime();
       if (!pollLock.tryLock(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS)) {
         return new MessageBatch(cursor);
       }
-      Duration rest = timeout.minusNanos(System.nanoTime() - startNanos);
-      Encoder shortened = new Encoder().writeLong(maxCount);
-      request = shortened.writeDuration(rest.isNegative() ? Duration.ZERO : rest).toBytes();
+      remaining = timeout.minusNanos(System.nanoTime() - startNanos);
     }
     try {
-      MessageBatch batch =
-          new MessageBatch(Decoder.openInterruptibly(Native.poll(handle, request)));
+      request.writeLong(maxCount).writeDuration(remaining.isNegative() ? Duration.ZERO : remaining);
+      MessageBatch batch = new MessageBatch(request.callInterruptibly(Native::poll, handle));
       cursor = batch.cursor();
       return batch;
     } catch (InternalException | Error error) {
@@ -80,7 +82,7 @@ public final class Subscriber implements AutoCloseable {
   /** Ends the subscription, and makes a waiting poll throw {@link ClosedException}. */
   @Override
   public void close() {
-    Native.release(handle, Native.NO_REQUEST);
+    Native.releaseHandle(handle);
     client.unregisterChild(this);
   }
 
@@ -217,7 +219,7 @@ public final class Subscriber implements AutoCloseable {
               .writeNullable(timeout, Encoder::writeDuration)
               .writeNullable(failoverTimeout, Encoder::writeDuration)
               .writeNullable(preferredNode, Encoder::writeNodeId);
-      Decoder response = Decoder.open(Native.subscribe(client.handle, request.toBytes()));
+      Decoder response = request.call(Native::subscribe, client.handle);
       Subscriber subscriber = new Subscriber(client, response);
       return client.registerChild(subscriber, subscriber::close);
     }

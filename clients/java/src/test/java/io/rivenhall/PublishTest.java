@@ -11,7 +11,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -56,7 +55,6 @@ final class PublishTest extends ClusterTest {
                 message.subject(),
                 message.fingerprint()));
         assertArrayEquals(payload, message.payload());
-        assertEquals(ByteBuffer.wrap(payload), message.payloadBuffer());
         assertEquals(Map.of("desk", "fx € 😀"), message.headers());
         assertEquals(List.of(first), message.requires());
         assertEquals(Access.PUBLIC, message.access());
@@ -98,6 +96,18 @@ final class PublishTest extends ClusterTest {
   }
 
   @Test
+  void resumeGivesNoNumberToAMessageBehindTheFailedOne() throws Exception {
+    Producer producer = createProducer();
+    producer.publish("no spaces", toBytes(1));
+    List<CompletableFuture<Receipt>> futures = new ArrayList<>();
+    while (futures.size() < 10_000) {
+      futures.add(producer.publish(name, toBytes(2)));
+    }
+    assertEquals(1, producer.resume());
+    futures.forEach(future -> getFailure(RefusedException.class, future));
+  }
+
+  @Test
   void invalidInputHasNoEffect() throws Exception {
     Producer producer = createProducer();
     Supplier<Publication.Builder> builder = () -> Publication.builder(name, toBytes(1));
@@ -106,6 +116,7 @@ final class PublishTest extends ClusterTest {
             () -> producer.publish(builder.get().header("rivenhall-x", "").build()),
             () -> producer.publish(builder.get().header("key", "\ud83d").build()),
             () -> producer.publish(builder.get().requires(new Requirement("a", "", 1)).build()),
+            () -> producer.publish("\ud83d", toBytes(1)),
             () -> client.newProducer().name("no spaces", 1).build(),
             () -> client.newProducer().name(name, -1).build(),
             () -> client.newProducer().windowBytes(0).build(),

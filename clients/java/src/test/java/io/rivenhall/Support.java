@@ -47,14 +47,14 @@ final class Support {
       return new Task<>(thread, result);
     }
 
-    /** Returns once the call is inside the native method {@code methodName}. */
-    static <T> Task<T> startInNative(String methodName, Callable<T> call) throws Exception {
+    /** Returns once the call is inside a method named {@code methodName}. */
+    static <T> Task<T> startInside(String methodName, Callable<T> call) throws Exception {
       Task<T> task = start(call);
       waitUntil(
-          "the thread is in Native." + methodName,
+          "the thread is inside " + methodName,
           () ->
               Arrays.stream(task.thread.getStackTrace())
-                  .anyMatch(it -> it.isNativeMethod() && it.getMethodName().equals(methodName)));
+                  .anyMatch(frame -> frame.getMethodName().equals(methodName)));
       return task;
     }
   }

@@ -25,18 +25,22 @@ import org.junit.jupiter.api.Test;
 /** Interrupts, closes from other threads and Rust panics. */
 final class ThreadingTest extends ClusterTest {
   private static void injectPanic(String methodName) {
-    Native.injectPanic(Native.NO_HANDLE, new Encoder().writeString(methodName).toBytes());
+    new Encoder().writeString(methodName).call(Native::injectPanic, Native.NO_HANDLE);
   }
 
   /** A producer whose window stays full until {@link #publishRequirement}. */
-  private record BlockedProducer(Producer producer, CompletableFuture<Receipt> first) {}
+  private record BlockedProducer(
+      Producer producer, CompletableFuture<Receipt> first, CompletableFuture<Receipt> third) {}
 
   private BlockedProducer createBlockedProducer() throws InterruptedException {
     var options = client.newProducer().name(name, 1).windowBytes(1);
     Producer producer = options.timeout(TIMEOUT).dependencyTimeout(TIMEOUT).build();
     var builder = Publication.builder(name, toBytes("first"));
     builder.requires(new Requirement("firm-1", name, 1));
-    return new BlockedProducer(producer, producer.publish(builder.build()));
+    CompletableFuture<Receipt> first = producer.publish(builder.build());
+    // The sender thread holds one further message, and the queue another.
+    producer.publish(name, toBytes("second"));
+    return new BlockedProducer(producer, first, producer.publish(name, toBytes("third")));
   }
 
   private void publishRequirement() throws Exception {
@@ -48,40 +52,41 @@ final class ThreadingTest extends ClusterTest {
   @Test
   void interruptedPublishUsesNoNumber() throws Exception {
     BlockedProducer blocked = createBlockedProducer();
-    var task = Task.startInNative("publish", () -> blocked.producer.publish(name, toBytes("x")));
+    var task = Task.startInside("await", () -> blocked.producer.publish(name, toBytes("x")));
     task.thread().interrupt();
     getFailure(InterruptedException.class, task.result());
     publishRequirement();
-    assertEquals(2, blocked.producer.publish(name, toBytes("second")).get().producerSequence());
+    assertEquals(4, blocked.producer.publish(name, toBytes("fourth")).get().producerSequence());
     assertEquals(1, blocked.first.getNow(null).producerSequence());
-    assertEquals("second", getText(readMessages(createSubscriber(), 2).get(1)));
+    assertEquals("fourth", getText(readMessages(createSubscriber(), 4).get(3)));
   }
 
   @Test
-  void closeEndsAWaitingPublishAndCompletesTheQueuedOne() throws Exception {
+  void closeEndsAWaitingPublishAndCompletesTheQueuedOnes() throws Exception {
     BlockedProducer blocked = createBlockedProducer();
-    var task = Task.startInNative("publish", () -> blocked.producer.publish(name, toBytes("x")));
+    var task = Task.startInside("await", () -> blocked.producer.publish(name, toBytes("x")));
     Thread.currentThread().interrupt();
     blocked.producer.close();
     assertTrue(Thread.interrupted());
     getFailure(ClosedException.class, task.result());
+    assertThrows(ClosedException.class, blocked.producer::resume);
     assertFalse(blocked.first.isDone());
     publishRequirement();
     blocked.producer.close();
-    assertEquals(1, blocked.first.getNow(null).producerSequence());
+    assertEquals(3, blocked.third.getNow(null).producerSequence());
   }
 
   @Test
   void interruptAndCloseEndAWaitingPoll() throws Exception {
     Subscriber subscriber = createSubscriber();
-    var interrupted = Task.startInNative("poll", () -> subscriber.poll(TIMEOUT));
+    var interrupted = Task.startInside("exchangeBuffer", () -> subscriber.poll(TIMEOUT));
     assertEquals(List.of(), subscriber.poll(Duration.ofMillis(1)).messages());
     interrupted.thread().interrupt();
     getFailure(InterruptedException.class, interrupted.result());
     MessageId id = publishNumbers(1).get(0).id();
     assertEquals(id, readMessages(subscriber, 1).get(0).id());
 
-    var closed = Task.startInNative("poll", () -> subscriber.poll(TIMEOUT));
+    var closed = Task.startInside("exchangeBuffer", () -> subscriber.poll(TIMEOUT));
     client.close();
     getFailure(ClosedException.class, closed.result());
     assertTrue(subscriber.getCursor().covers(id));
@@ -123,18 +128,18 @@ final class ThreadingTest extends ClusterTest {
   @Test
   void actionOnAFutureCanPublishAndClose() throws Exception {
     BlockedProducer blocked = createBlockedProducer();
-    CompletableFuture<Receipt> second =
+    CompletableFuture<Receipt> fourth =
         blocked.first.thenCompose(
             receipt -> {
               try (Producer producer = blocked.producer) {
                 assertThrows(IllegalStateException.class, producer::flush);
-                return producer.publish(name, toBytes("second"));
+                return producer.publish(name, toBytes("fourth"));
               } catch (InterruptedException error) {
                 throw new AssertionError(error);
               }
             });
     publishRequirement();
-    assertEquals(2, second.get().producerSequence());
+    assertEquals(4, fourth.get().producerSequence());
   }
 
   @Test
@@ -142,7 +147,7 @@ final class ThreadingTest extends ClusterTest {
     Producer producer = createProducer();
     injectPanic("publish");
     assertEquals(1, producer.publish(name, toBytes(1)).get().producerSequence());
-    assertThrows(ClosedException.class, () -> producer.publish(name, toBytes(2)));
+    producer.close();
     assertEquals(
         "INTERNAL", assertThrows(ProducerStoppedException.class, producer::flush).getCode());
   }
