@@ -1,7 +1,7 @@
 # Bugs by mechanism
 
 One file per bug, `NAME.md`: how it showed, its cause and its fix. A file describes the code of its time, so it may name rules that are gone.
-The groups are model-labelled. The project's [README](../../README.md) lists what is still open.
+The groups are model-labelled. The [known issues](../../docs/usage/known-issues.md) list what is still open.
 
 ## Producer numbers
 
