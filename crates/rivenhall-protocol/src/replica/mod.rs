@@ -149,15 +149,15 @@ impl Replica {
             expiry_clock: ExpiryClock::new(settings.unnamed_producer_lifetime),
             snapshots: Snapshots::new(settings.is_rejoining, committee),
             outbox: Outbox::new(&state, settings.memory_scale),
-            peers: Peers::new(topology.clone(), committee),
             intake: Intake::new(committee, settings.memory_scale),
-            batcher: Batcher::new(settings.max_queued_bytes, topology.has_relays()),
+            batcher: Batcher::new(settings.max_queued_bytes, topology.has_relays),
+            peers: Peers::new(topology, committee),
             tally: Tally::new(committee),
             postponement: Postponement::default(),
             timing: TimingConfig::new(&pacer, committee),
             pacer,
             acker: Acker::default(),
-            disseminator: Disseminator::new(topology),
+            disseminator: Disseminator::new(committee.size()),
             recovery: Recovery::new(nonce, &state),
             takeovers: Takeovers::new(nonce, &state),
             retention: Retention::default(),
@@ -206,8 +206,9 @@ impl Replica {
         self.intake.handle_committee(committee);
         self.tally.handle_committee(state);
         self.pacer.handle_committee(committee);
-        self.peers.handle_committee(self.pacer.list_regions(committee), committee);
-        self.disseminator.handle_topology(&self.peers.topology);
+        if self.peers.handle_committee(self.pacer.list_regions(committee), committee) {
+            self.disseminator.handle_topology_change(committee.size());
+        }
         self.snapshots.handle_committee();
         self.recovery.handle_committee(self.max_protocol_version, state);
         self.takeovers.handle_committee(state);
@@ -438,7 +439,7 @@ impl Replica {
 
     /// Reports how much longer than on an idle connection the next message from `peer` has taken.
     pub fn handle_queue_delay(&mut self, peer: NodeId, queue_delay: Duration) {
-        self.peers.handle_queue_delay(peer, queue_delay);
+        self.peers[peer].queue_delay = queue_delay;
     }
 
     /// C2: reports that a live subscriber is `lag` behind this node's deliveries.
@@ -867,7 +868,7 @@ impl Replica {
         self.batcher.is_log_complete = self.phase() == Phase::Active;
         self.batcher.may_transfer = self.recovery.can_sign() && self.state.is_own_chain_open();
         let Self { key, state, outbox, pacer, tally, .. } = self;
-        if self.peers.topology.has_relays() && pacer.batch_interval() <= pacer.ack_interval() {
+        if self.peers.topology.has_relays && pacer.batch_interval() <= pacer.ack_interval() {
             self.batcher.align_with_ack(self.acker.extended_at, pacer);
         }
         if self.batcher.queued_bytes() > 0
@@ -896,7 +897,7 @@ impl Replica {
     /// earlier. `None` if it should read them at once.
     pub fn get_input_poll_interval(&self) -> Option<Duration> {
         let is_behind = self.disseminator.is_behind() || self.peers.is_congested();
-        self.pacer.input_poll_interval().filter(|_| self.peers.topology.has_relays() && !is_behind)
+        self.pacer.input_poll_interval().filter(|_| self.peers.topology.has_relays && !is_behind)
     }
 
     /// How long after its previous commit a driver may leave the records unpolled, to save syncs.

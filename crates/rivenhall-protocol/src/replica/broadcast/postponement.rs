@@ -39,7 +39,7 @@ impl Postponement {
         state: &DurableState,
     ) -> bool {
         // To a congested node, honest peers also seem to lag.
-        let is_suspect = peers.is_lagging(sender) && !peers.is_congested();
+        let is_suspect = peers[sender].is_lagging && !peers.is_congested();
         let chain = state.get_chain(sender);
         let (next_height, height) = (chain.delivered_height().next(), chain.complete_height());
         if next_height > height || !is_suspect || !is_premature(next_height, claims, peers, state) {
@@ -62,7 +62,7 @@ impl Postponement {
 /// a timely peer has delivered it, that peer's batches depend on it anyway.
 fn is_premature(height: Height, claims: Claims, peers: &Peers, state: &DurableState) -> bool {
     let committee = state.committee();
-    let list_timely = || committee.voter_ids().filter(|&node| !peers.is_lagging(node));
+    let list_timely = || committee.voter_ids().filter(|&node| !peers[node].is_lagging);
     let has_acked = |node: &NodeId| claims.acked[node.index()] >= height;
     // A few lagging peers are most likely honest and slow, and postponement would slow them further.
     committee.voter_count() - list_timely().count() > committee.max_faulty() / 2

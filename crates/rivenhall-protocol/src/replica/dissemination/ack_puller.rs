@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use super::backoff::MAX_BACKOFF;
 use super::links::Links;
-use super::overlay::Overlay;
 use crate::replica::outbox::Outbox;
 use crate::replica::view::View;
 use crate::types::counters::Counter;
@@ -65,19 +64,14 @@ impl AckPuller {
         }
     }
 
-    pub(super) fn add_nodes(&mut self, node_count: usize) {
-        *self = Self::new(node_count);
-    }
-
     pub(super) fn handle_announcements(
         &mut self,
         peer: NodeId,
         acks: &[(NodeId, AckVersion)],
-        overlay: &Overlay,
         view: View,
     ) {
-        let class = match overlay.is_link(peer) {
-            true if overlay.is_announcing(peer) => PeerClass::Neighbor,
+        let class = match view.peers.topology.is_link(peer) {
+            true if view.peers.topology.is_announcing(peer) => PeerClass::Neighbor,
             true => PeerClass::Link,
             false => PeerClass::Other,
         };

@@ -40,7 +40,6 @@ pub(super) struct BatchPuller {
     pub(super) offers: Offers,
     /// Indexed by chain.
     chains: Vec<ChainPulls>,
-    pull_count: usize,
     /// The bytes of duplicates, less what the budget has returned.
     duplicate_bytes: f64,
     refilled_at: Duration,
@@ -68,7 +67,6 @@ impl BatchPuller {
         Self {
             offers: Offers::default(),
             chains: vec![ChainPulls::default(); node_count],
-            pull_count: 0,
             duplicate_bytes: 0.0,
             refilled_at: Duration::ZERO,
         }
@@ -79,7 +77,7 @@ impl BatchPuller {
     }
 
     pub(super) fn has_pulls(&self) -> bool {
-        self.pull_count > 0
+        self.chains.iter().any(|chain| !chain.pulls.is_empty())
     }
 
     pub(super) fn has_budget(&self) -> bool {
@@ -175,9 +173,7 @@ impl BatchPuller {
         is_match: impl Fn(Fetch) -> bool,
     ) -> Option<Pull> {
         let pulls = &mut self.chains[chain.index()].pulls;
-        let pull = pulls.extract_if(.., |it| it.peer == peer && is_match(it.fetch)).next()?;
-        self.pull_count -= 1;
-        Some(pull)
+        pulls.extract_if(.., |it| it.peer == peer && is_match(it.fetch)).next()
     }
 
     /// An announcement costs one request.
@@ -251,7 +247,6 @@ impl BatchPuller {
             _ => Counter::BatchesFetched,
         });
         outbox.send_immediately(pull.peer, PeerMessage::Fetch(pull.fetch));
-        self.pull_count += 1;
     }
 
     /// B7: requests a batch that a peer has acked in place of a stored one, which exposes the fork. Of

@@ -76,8 +76,8 @@ impl ExitMonitor {
     }
 
     /// Skips the exits that are overdue, and returns their batches.
-    pub(super) fn take_overdue(&mut self, neighbor_count: usize, view: View) -> Vec<ExitPush> {
-        let View { now, timing, state, .. } = view;
+    pub(super) fn take_overdue(&mut self, view: View) -> Vec<ExitPush> {
+        let View { now, timing, state, peers, .. } = view;
         // A certified batch is in other regions.
         self.pushes.retain(|push| {
             let header = push.batch.header();
@@ -89,7 +89,8 @@ impl ExitMonitor {
         let mut overdue = Vec::from_iter(overdue);
         overdue.retain(|push| {
             let may_skip = skipped_exits.contains_key(&push.exit)
-                || skipped_exits.len() < neighbor_count.div_ceil(MAX_SKIPPED_DIVISOR);
+                || skipped_exits.len()
+                    < peers.topology.neighbors.len().div_ceil(MAX_SKIPPED_DIVISOR);
             if may_skip {
                 skipped_exits.insert(push.exit, now + SKIP_TIMEOUT_COUNT * timing.stall_timeout);
             }

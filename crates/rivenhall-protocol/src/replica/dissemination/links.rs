@@ -163,9 +163,7 @@ impl Links {
             NodeLoad::Behind => Credit::None,
             _ if now < progressed_at + timeout => Credit::Relay,
             // A full link to this node does not keep the peer from receiving.
-            _ if now < sent_at + timing.max_live_lag + peers.get_queue_delay(peer) => {
-                Credit::Receive
-            }
+            _ if now < sent_at + timing.max_live_lag + peers[peer].queue_delay => Credit::Receive,
             _ => Credit::None,
         };
         if now >= link.next_sequence_at && !std::mem::replace(&mut link.needs_sequence, true) {

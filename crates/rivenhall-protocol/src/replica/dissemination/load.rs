@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use super::backlog::Backlog;
-use super::overlay::Overlay;
 use crate::replica::view::View;
 use crate::wire::link::NodeLoad;
 
@@ -33,16 +32,11 @@ impl LoadTracker {
         now < self.overloaded_until
     }
 
-    pub(super) fn update_load(
-        &mut self,
-        backlog: &Backlog,
-        overlay: &Overlay,
-        View { now, peers, timing, .. }: View,
-    ) {
+    pub(super) fn update_load(&mut self, backlog: &Backlog, View { now, peers, timing, .. }: View) {
         let count_loaded =
-            || overlay.list_links().filter(|&it| peers[it].load != NodeLoad::Normal).count();
+            || peers.topology.list_links().filter(|&it| peers[it].load != NodeLoad::Normal).count();
         if backlog.is_behind
-            || (peers.is_congested() && 3 * count_loaded() > overlay.list_links().count())
+            || (peers.is_congested() && 3 * count_loaded() > peers.topology.list_links().count())
         {
             self.overloaded_until = now + timing.max_live_lag;
         }
@@ -59,7 +53,8 @@ impl LoadTracker {
         let (load, interval) = if backlog.is_behind {
             (NodeLoad::Behind, timing.lagging_ack_interval)
         } else if now < self.congested_until {
-            let interval = (peers.input_delay() / 3).max(backlog.lag / 8) / overlay.hop_count;
+            let interval =
+                (peers.input_delay() / 3).max(backlog.lag / 8) / peers.topology.hop_count;
             (NodeLoad::Congested, interval.max(timing.round.min(MAX_BASE_WRITE_INTERVAL)))
         } else {
             (NodeLoad::Normal, Duration::ZERO)

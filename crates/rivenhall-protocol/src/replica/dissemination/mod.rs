@@ -13,7 +13,6 @@ mod exit_monitor;
 mod links;
 mod load;
 mod offers;
-mod overlay;
 mod pull_planner;
 mod pusher;
 mod ranges;
@@ -32,7 +31,6 @@ use self::certificates::CertificateFetcher;
 use self::links::Links;
 use self::load::LoadTracker;
 use self::offers::ROUNDS_PER_ROTATION;
-use self::overlay::Overlay;
 use self::pull_planner::Cause;
 use self::pusher::{Item, Pusher};
 use self::ranges::RangeFetcher;
@@ -41,7 +39,6 @@ use self::responder::Responder;
 use self::scheduler::{REQUEST_TIMEOUT, Scheduler, Subject};
 use self::subscriptions::Subscriptions;
 use super::outbox::{Outbox, OwnMessage};
-use super::peers::Topology;
 use super::view::View;
 use crate::types::ack::VerifiedAck;
 use crate::types::batch::VerifiedBatch;
@@ -65,7 +62,7 @@ enum Arrival {
 
 #[derive(Clone, Debug)]
 pub(super) struct Disseminator {
-    overlay: Overlay,
+    node_count: usize,
     links: Links,
     pusher: Pusher,
     responder: Responder,
@@ -92,10 +89,9 @@ pub(super) struct Disseminator {
 }
 
 impl Disseminator {
-    pub(super) fn new(topology: Topology) -> Self {
-        let node_count = topology.node_count();
+    pub(super) fn new(node_count: usize) -> Self {
         Self {
-            overlay: Overlay::new(topology),
+            node_count,
             links: Links::new(node_count),
             pusher: Pusher::default(),
             responder: Responder::default(),
@@ -119,25 +115,21 @@ impl Disseminator {
         }
     }
 
-    /// M11: subscriptions stay, and repair the paths that the new overlay breaks.
-    pub(super) fn handle_topology(&mut self, topology: &Topology) {
-        if *topology != self.overlay.topology {
-            let node_count = topology.node_count();
-            self.overlay = Overlay::new(topology.clone());
-            self.links.add_nodes(node_count);
-            self.ack_puller.add_nodes(node_count);
-            self.batch_puller.add_nodes(node_count);
-            self.certificates.add_nodes(node_count);
-            self.scheduler.add_nodes(node_count);
-            self.activate();
-        }
+    /// M11: subscriptions stay, and repair the paths that the new topology breaks.
+    pub(super) fn handle_topology_change(&mut self, node_count: usize) {
+        self.node_count = node_count;
+        self.links.add_nodes(node_count);
+        self.ack_puller = AckPuller::new(node_count);
+        self.batch_puller.add_nodes(node_count);
+        self.certificates.add_nodes(node_count);
+        self.scheduler.add_nodes(node_count);
+        self.activate();
     }
 
     /// Notes that claims, connections or stored heights have changed. The rounds then continue until
     /// the rotating link has visited every peer.
     pub(super) fn activate(&mut self) {
-        let node_count = self.overlay.topology.node_count();
-        self.remaining_round_count = node_count.max(2 * ROUNDS_PER_ROTATION);
+        self.remaining_round_count = self.node_count.max(2 * ROUNDS_PER_ROTATION);
     }
 
     /// Takes a new connection to `peer`, or the end of one.
@@ -189,7 +181,7 @@ impl Disseminator {
         let is_old = header.height <= view.state.get_chain(header.sender).certified_height()
             && self.ranges.is_covering_gap(header.sender, view);
         if !(is_old || self.backlog.is_behind || header.signer() == view.state.node()) {
-            if is_new && self.overlay.topology.has_relays() {
+            if is_new && view.peers.topology.has_relays {
                 self.responder.cache_batch(batch, LogIndex(0));
             }
             let arrival = match pull {
@@ -210,7 +202,7 @@ impl Disseminator {
         }
         !is_old
             && (view.peers.topology.is_local(peer)
-                || (self.overlay.is_link(peer) && pull.is_none()))
+                || (view.peers.topology.is_link(peer) && pull.is_none()))
     }
 
     /// Takes a peer's ack after the tally has. `is_new` is whether it is its signer's newest.
@@ -227,7 +219,7 @@ impl Disseminator {
         }
         let requested_at = view.now.saturating_sub(view.peers.get_bounded_round_trip(peer));
         let arrival = match self.ack_puller.handle_ack(peer, ack.signer(), is_new, view) {
-            true if self.overlay.is_announcing(peer) => Arrival::Pull,
+            true if view.peers.topology.is_announcing(peer) => Arrival::Pull,
             true => Arrival::Repair { requested_at },
             false => Arrival::Push,
         };
@@ -244,7 +236,7 @@ impl Disseminator {
         outbox: &mut Outbox,
     ) {
         let feed = item.get_feed();
-        let is_first_exit = self.overlay.get_first_exit(feed) == view.state.node();
+        let is_first_exit = view.peers.topology.get_first_exit(feed) == view.state.node();
         let is_unrequested = matches!(arrival, Arrival::Push)
             && (is_first_exit || self.subscriptions.get_peer(feed) != Some(peer));
         match arrival {
@@ -259,15 +251,14 @@ impl Disseminator {
             }
         }
         if is_new {
-            let Self { overlay, links, pusher, .. } = self;
-            pusher.forward_item((item, peer, is_unrequested), overlay, links, view, outbox);
+            self.pusher.forward_item((item, peer, is_unrequested), &mut self.links, view, outbox);
         }
     }
 
     /// Takes an item of `feed` that only a repair by `peer` has brought.
     fn handle_failed_path(&mut self, peer: NodeId, feed: Feed, view: View, outbox: &mut Outbox) {
         // A neighbor announces what it has, unless it is the signer and has pushed it to an exit.
-        if (self.overlay.is_announcing(peer) && peer != feed.signer)
+        if (view.peers.topology.is_announcing(peer) && peer != feed.signer)
             || !subscriptions::is_served(feed, peer, view.peers[peer].load)
             || self.load_tracker.is_overloaded(view.now)
             || !self.batch_puller.has_budget()
@@ -280,7 +271,7 @@ impl Disseminator {
             self.links.schedule_tick(peer, view).subscriptions.insert(feed, true);
         } else {
             outbox.counters.increment(Counter::FeedSubscribed);
-            self.subscriptions.subscribe_path(peer, feed, &self.overlay, &mut self.links, view);
+            self.subscriptions.subscribe_path(peer, feed, &mut self.links, view);
         }
     }
 
@@ -297,7 +288,7 @@ impl Disseminator {
         }
         self.pusher.exit_monitor.handle_announcements(peer, &update.batches, view);
         responder::answer_ack_requests(peer, &update.ack_requests, &mut self.links, view, outbox);
-        self.ack_puller.handle_announcements(peer, &update.acks, &self.overlay, view);
+        self.ack_puller.handle_announcements(peer, &update.acks, view);
         if !self.backlog.is_behind
             && self.batch_puller.offers.insert_announcements(peer, &update.batches, view)
         {
@@ -378,7 +369,7 @@ impl Disseminator {
 
     pub(super) fn advance(&mut self, view: View, outbox: &mut Outbox) {
         self.refetcher.advance(&self.scheduler, view, outbox);
-        self.pusher.repeat_overdue_pushes(&self.overlay, &mut self.links, view, outbox);
+        self.pusher.repeat_overdue_pushes(&mut self.links, view, outbox);
         while let Some(message) = outbox.poll_own_message() {
             self.send_own_message(message, view, outbox);
         }
@@ -402,7 +393,7 @@ impl Disseminator {
                 has_requests = batch_puller.advance(backlog, is_covered, scheduler, view, outbox);
             }
         }
-        self.load_tracker.update_load(&self.backlog, &self.overlay, view);
+        self.load_tracker.update_load(&self.backlog, view);
         if self.load_tracker.is_overloaded(view.now) {
             self.subscriptions.cancel_all(&mut self.links, view);
         }
@@ -429,7 +420,7 @@ impl Disseminator {
                         true => (LogIndex(0), Outgoing::Message(PeerMessage::Batch(batch.clone()))),
                         false => (*index, Outgoing::Batch(*index)),
                     };
-                if self.overlay.topology.has_relays() {
+                if view.peers.topology.has_relays {
                     self.responder.cache_batch(batch, min_durable_index);
                 }
                 (Item::Batch(batch), outgoing)
@@ -445,7 +436,7 @@ impl Disseminator {
             }
         };
         self.activate();
-        self.pusher.push_own_item(item, &self.overlay, &mut self.links, view, outbox);
+        self.pusher.push_own_item(item, &mut self.links, view, outbox);
     }
 
     fn run_round(&mut self, view: View, outbox: &mut Outbox) {
@@ -454,7 +445,7 @@ impl Disseminator {
         // A node that is behind saves its CPU time for the backlog, and so requests that in large steps.
         if !self.backlog.is_behind || self.round_index.is_multiple_of(ROUNDS_PER_ROTATION) {
             self.announce_acks(view);
-            self.batch_puller.offers.sample_claims(&self.overlay, &self.links, view);
+            self.batch_puller.offers.sample_claims(&self.links, view);
         }
         self.batch_puller.offers.promote_claims(self.backlog.is_behind, view);
         self.batch_puller.refill_budget(view.now);
@@ -494,15 +485,10 @@ impl Disseminator {
         let rotating =
             NodeId(((own_node.index() + self.rotation_offset) % committee.size()) as u16);
         self.rotation_offset += 1;
-        let partners = self
-            .overlay
-            .partners
-            .iter()
-            .filter(|&&it| self.overlay.topology.has_relays() && is_due(view.peers[it].load));
-        for peer in [rotating]
-            .into_iter()
-            .chain(partners.copied())
-            .filter(|&peer| view.peers[peer].is_connected)
+        let topology = &view.peers.topology;
+        let is_partner_due = |&it: &NodeId| topology.has_relays && is_due(view.peers[it].load);
+        let partners = topology.partners.iter().copied().filter(is_partner_due);
+        for peer in [rotating].into_iter().chain(partners).filter(|&it| view.peers[it].is_connected)
         {
             let deadline =
                 self.links.get_write_time(peer, view).max(view.now + view.timing.get_echo_delay());

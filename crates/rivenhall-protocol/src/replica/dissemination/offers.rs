@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::links::Links;
-use super::overlay::Overlay;
 use crate::replica::timing::MAX_ROUND_TRIP;
 use crate::replica::view::View;
 use crate::types::ids::{Height, NodeId};
@@ -42,17 +41,12 @@ fn get_claim(chain: NodeId, peer: NodeId, view: View) -> Height {
 }
 
 /// How much longer than the repair delay the claim of `peer` on `chain` waits.
-fn compute_extra_delay(
-    chain: NodeId,
-    peer: NodeId,
-    overlay: &Overlay,
-    links: &Links,
-    view: View,
-) -> Duration {
-    let is_local = overlay.topology.is_local(peer);
+fn compute_extra_delay(chain: NodeId, peer: NodeId, links: &Links, view: View) -> Duration {
+    let topology = &view.peers.topology;
+    let is_local = topology.is_local(peer);
     // A gap is usually the whole region's, and a few copies across regions repair it.
-    let is_late_repairer = !(is_local || overlay.is_first_repairer(chain));
-    let is_unlinked = !overlay.is_link(peer);
+    let is_late_repairer = !(is_local || topology.is_first_repairer(chain));
+    let is_unlinked = !topology.is_link(peer);
     if peer != chain {
         return MAX_ROUND_TRIP * u32::from(is_late_repairer || is_unlinked);
     }
@@ -92,10 +86,11 @@ impl Offers {
         has_missing
     }
 
-    pub(super) fn sample_claims(&mut self, overlay: &Overlay, links: &Links, view: View) {
+    pub(super) fn sample_claims(&mut self, links: &Links, view: View) {
         self.round_index = (self.round_index + 1) % ROUNDS_PER_ROTATION;
         let is_sampled = |peer: &NodeId| {
-            peer.index() % ROUNDS_PER_ROTATION == self.round_index || overlay.is_link(*peer)
+            peer.index() % ROUNDS_PER_ROTATION == self.round_index
+                || view.peers.topology.is_link(*peer)
         };
         let peers = Vec::from_iter(view.peers.connected_ids().filter(is_sampled));
         for chain in view.state.committee().node_ids().filter(|&it| !view.state.has_every_batch(it))
@@ -103,7 +98,7 @@ impl Offers {
             let stored_height = view.state.get_chain(chain).stored_height();
             let claims = peers.iter().map(|&peer| (chain, peer, get_claim(chain, peer, view)));
             for claim @ (_, peer, _) in claims.filter(|claim| claim.2 > stored_height) {
-                let delay = compute_extra_delay(chain, peer, overlay, links, view);
+                let delay = compute_extra_delay(chain, peer, links, view);
                 self.samples.entry(view.now + delay).or_default().push(claim);
             }
         }

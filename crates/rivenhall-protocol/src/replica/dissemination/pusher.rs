@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use super::exit_monitor::ExitMonitor;
 use super::links::{Credit, Links};
-use super::overlay::Overlay;
 use super::subscriptions::is_served;
 use crate::replica::outbox::Outbox;
 use crate::replica::view::View;
@@ -68,9 +67,9 @@ impl Receivers {
         }
     }
 
-    fn add_entries(&mut self, overlay: &Overlay, links: &mut Links, view: View) {
-        for &partner in &overlay.partners {
-            let entry = select_relay(overlay.list_entries(partner), links, view);
+    fn add_entries(&mut self, links: &mut Links, view: View) {
+        for &partner in &view.peers.topology.partners {
+            let entry = select_relay(view.peers.topology.list_entries(partner), links, view);
             let is_pushed = entry.is_some() || links.can_push(partner, view);
             self.add_peer(entry.unwrap_or(partner), is_pushed, view);
         }
@@ -159,13 +158,13 @@ impl Pusher {
     pub(super) fn push_own_item(
         &mut self,
         (item, outgoing): (Item, Outgoing),
-        overlay: &Overlay,
         links: &mut Links,
         view: View,
         outbox: &mut Outbox,
     ) {
-        let (feed, mut receivers) = (item.get_feed(), Receivers::default());
-        let has_exit = overlay.topology.has_relays() && is_sent_to_exit(feed, links.get_own_load());
+        let (feed, topology) = (item.get_feed(), &view.peers.topology);
+        let mut receivers = Receivers::default();
+        let has_exit = topology.has_relays && is_sent_to_exit(feed, links.get_own_load());
         // A congested signer's own output delays its echoes, and as the exit it would send 14 times as much.
         let is_normal = links.get_own_load() == NodeLoad::Normal;
         let is_usable = |&exit: &NodeId| match exit == feed.signer {
@@ -173,11 +172,11 @@ impl Pusher {
             // A subscriber takes the batch for its own copy, unless it is the first exit.
             false => {
                 !self.exit_monitor.is_skipped(exit, view.now)
-                    && (exit == overlay.get_first_exit(feed)
+                    && (exit == topology.get_first_exit(feed)
                         || !self.subscribers.contains(&(feed, exit)))
             }
         };
-        let mut exits = overlay.list_exits(feed).filter(|it| has_exit && is_usable(it));
+        let mut exits = topology.list_exits(feed).filter(|it| has_exit && is_usable(it));
         let exit = select_relay(exits.clone(), links, view)
             .or_else(|| exits.find(|&it| links.can_push(it, view)));
         if let Some(exit) = exit.filter(|&exit| exit != feed.signer) {
@@ -185,15 +184,15 @@ impl Pusher {
             if let Item::Batch(batch) = item {
                 self.exit_monitor.insert_push((batch, &outgoing), exit, view.now);
             }
-        } else if feed.lane == Lane::Acks && !overlay.topology.has_relays() {
+        } else if feed.lane == Lane::Acks && !topology.has_relays {
             // A newer ack replaces a queued one, so these need no credit.
-            for peer in overlay.list_links() {
+            for peer in topology.list_links() {
                 receivers.add_peer(peer, view.peers[peer].load != NodeLoad::Behind, view);
             }
         } else {
-            receivers.add_entries(overlay, links, view);
+            receivers.add_entries(links, view);
             // A neighbor that is pushed such a batch by its signer takes itself for the exit.
-            for &peer in &overlay.neighbors {
+            for &peer in &topology.neighbors {
                 receivers.add_peer(peer, !has_exit && links.can_push(peer, view), view);
             }
         }
@@ -219,14 +218,13 @@ impl Pusher {
     /// Pushes each own batch that its exit has not forwarded in time to the next one.
     pub(super) fn repeat_overdue_pushes(
         &mut self,
-        overlay: &Overlay,
         links: &mut Links,
         view: View,
         outbox: &mut Outbox,
     ) {
-        for push in self.exit_monitor.take_overdue(overlay.neighbors.len(), view) {
+        for push in self.exit_monitor.take_overdue(view) {
             let item = (Item::Batch(&push.batch), push.outgoing);
-            self.push_own_item(item, overlay, links, view, outbox);
+            self.push_own_item(item, links, view, outbox);
         }
     }
 
@@ -235,26 +233,26 @@ impl Pusher {
     pub(super) fn forward_item(
         &self,
         (item, source, is_unrequested): (Item, NodeId, bool),
-        overlay: &Overlay,
         links: &mut Links,
         view: View,
         outbox: &mut Outbox,
     ) {
-        let (feed, mut receivers) = (item.get_feed(), Receivers::default());
-        let (own_node, is_local) = (view.state.node(), overlay.topology.is_local(feed.signer));
+        let (feed, topology) = (item.get_feed(), &view.peers.topology);
+        let mut receivers = Receivers::default();
+        let (own_node, is_local) = (view.state.node(), topology.is_local(feed.signer));
         let is_exit = is_sent_to_exit(feed, view.peers[source].load)
             && (is_unrequested && source == feed.signer)
-            && overlay.is_announcing(source);
+            && topology.is_announcing(source);
         // Acks are small, so they take two paths.
-        let is_backup_exit = (is_local && overlay.topology.has_relays())
+        let is_backup_exit = (is_local && topology.has_relays)
             && links.get_own_load() == NodeLoad::Normal
-            && (feed.lane == Lane::Acks && overlay.list_exits(feed).nth(1) == Some(own_node));
+            && (feed.lane == Lane::Acks && topology.list_exits(feed).nth(1) == Some(own_node));
         if is_exit || is_backup_exit {
-            receivers.add_entries(overlay, links, view);
+            receivers.add_entries(links, view);
         }
         // The signer compares its exits, so it has no use for the announcements of its only one.
         if is_exit
-            && overlay.neighbors.len() > 1
+            && topology.neighbors.len() > 1
             && let Item::Batch(batch) = item
         {
             let write = links.schedule_write(source, links.get_tick_time(view));
@@ -262,20 +260,18 @@ impl Pusher {
         }
         let remote_count = receivers.pushed.len();
         // Only one node of a region pushes an item there, whatever liars send to the others.
-        let is_pushing = is_exit || (overlay.is_entry(feed) && !overlay.topology.is_local(source));
+        let is_pushing = is_exit || (topology.is_entry(feed) && !topology.is_local(source));
         let is_receiver =
             |peer: &NodeId| ![source, feed.signer].contains(peer) && !item.is_acked_by(*peer, view);
         // A congested node offers only what its region may have no other copy of.
-        let is_relaying = overlay.topology.has_relays()
+        let is_relaying = topology.has_relays
             && (is_exit
-                || !overlay.topology.is_local(source)
+                || !topology.is_local(source)
                 || links.get_own_load() == NodeLoad::Normal
-                || !overlay.is_full_mesh());
-        let is_local_push = is_unrequested
-            && !is_exit
-            && overlay.topology.is_local(source)
-            && overlay.is_full_mesh();
-        let neighbors = overlay.neighbors.iter().copied().filter(|_| is_relaying);
+                || !topology.is_full_mesh());
+        let is_local_push =
+            is_unrequested && !is_exit && topology.is_local(source) && topology.is_full_mesh();
+        let neighbors = topology.neighbors.iter().copied().filter(|_| is_relaying);
         for peer in neighbors.filter(is_receiver) {
             let is_pushed = is_pushing && can_push_locally(feed, peer, links, view);
             // A congested peer is spared the announcements of what its entry offers it too.

@@ -174,10 +174,6 @@ impl Scheduler {
         self.outstanding_bytes > 0
     }
 
-    pub(super) fn has_request(&self, peer: NodeId, subject: Subject) -> bool {
-        self.sources[peer.index()].requests.contains_key(&subject)
-    }
-
     pub(super) fn get_progress_time(&self, peer: NodeId, subject: Subject) -> Option<Duration> {
         Some(self.sources[peer.index()].requests.get(&subject)?.progressed_at)
     }
@@ -213,7 +209,7 @@ impl Scheduler {
             let delay = peers.get_bounded_round_trip(peer) * round_trip_count
                 + load.mul_f64(MAX_LOAD_DELAY.div_duration_f64(load + MAX_LOAD_DELAY))
                 + MAX_LOAD_DELAY * u32::from(is_congested)
-                + REQUEST_TIMEOUT * u32::from(peers.is_silent(peer))
+                + REQUEST_TIMEOUT * u32::from(peers[peer].is_silent)
                 + source.get_delay(now).max(
                     source
                         .get_stall_duration(now)
@@ -247,7 +243,8 @@ impl Scheduler {
         let may_wait =
             self.wait_periods.get(&subject).is_none_or(|it| it.end < it.start + BUSY_PEER_TIMEOUT);
         let candidates = candidates.filter(|&peer| {
-            !self.has_request(peer, subject) && (may_wait || !self.sources[peer.index()].is_busy())
+            let source = &self.sources[peer.index()];
+            !source.requests.contains_key(&subject) && (may_wait || !source.is_busy())
         });
         let peer = self.choose_peer(candidates, size_bytes, view)?;
         if self.sources[peer.index()].is_busy() {

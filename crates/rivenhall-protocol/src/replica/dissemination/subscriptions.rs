@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::links::Links;
-use super::overlay::Overlay;
 use crate::replica::timing::MAX_ROUND_TRIP;
 use crate::replica::view::View;
 use crate::types::ids::NodeId;
@@ -84,16 +83,16 @@ impl Subscriptions {
         &mut self,
         peer: NodeId,
         feed: Feed,
-        overlay: &Overlay,
         links: &mut Links,
         view: View,
     ) {
-        let path = (overlay.get_first_exit(feed), feed.lane == Lane::Acks);
+        let topology = &view.peers.topology;
+        let path = (topology.get_first_exit(feed), feed.lane == Lane::Acks);
         let held_until = view.now + self.faults.entry(path).or_default().handle_failure(view.now);
         // Inside its region, only a signer has what its exit drops.
-        let is_local_signer = peer == feed.signer && overlay.topology.is_local(peer);
+        let is_local_signer = peer == feed.signer && topology.is_local(peer);
         self.cancel_subscription(feed, links, view);
-        for feed in overlay.list_feeds_of_path(feed) {
+        for feed in topology.list_feeds_of_path(feed) {
             let peer = if is_local_signer { feed.signer } else { peer };
             if self.feeds.contains_key(&feed) || !view.peers[peer].is_connected {
                 continue;

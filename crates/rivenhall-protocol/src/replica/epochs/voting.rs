@@ -165,7 +165,7 @@ fn find_intact_ack<'a>(node: NodeId, tally: &'a Tally, state: &DurableState) -> 
 fn is_available(node: NodeId, (tally, peers, state): Observations) -> bool {
     let is_in_epoch = find_intact_ack(node, tally, state)
         .is_some_and(|it| it.statement.epoch == state.committee().epoch());
-    node == state.node() || (is_in_epoch && peers[node].is_connected && !peers.is_lagging(node))
+    node == state.node() || (is_in_epoch && peers[node].is_connected && !peers[node].is_lagging)
 }
 
 /// M9: whether `voter` has stopped at the seal without having passed it. So the seal covers whatever it has

@@ -9,14 +9,6 @@ use crate::replica::broadcast::tally::Tally;
 use crate::types::ack::VerifiedAck;
 use crate::types::ids::{Height, NodeId};
 
-#[derive(Clone, Debug, Default)]
-pub(super) struct Health {
-    /// When a message last came from the peer, or a new ack of it from anyone.
-    pub(super) last_received_at: Duration,
-    pub(super) is_silent: bool,
-    pub(super) is_lagging: bool,
-}
-
 impl Peers {
     pub(super) fn check_health(&mut self, now: Duration, tally: &Tally) {
         let max_age = 2 * (MAX_ROUND_TRIP + self.get_failure_timeout());
@@ -39,10 +31,10 @@ impl Peers {
         // An idle peer needs a round trip to respond, and a connection in slow start pauses for one.
         let timeout = self.get_bounded_round_trip(signer) + self.get_failure_timeout();
         let (own_acks, peer) = (&self.own_acks, &mut self.entries[signer.index()]);
-        let (health, deadline) = (&mut peer.health, now.saturating_sub(timeout));
-        health.is_silent = health.last_received_at < deadline
+        let deadline = now.saturating_sub(timeout);
+        peer.is_silent = peer.last_received_at < deadline
             && own_acks.has_unacked_batch(acked, deadline + self.stall_timeout);
-        health.is_lagging = health.is_silent || own_acks.is_lagging(acked, deadline);
+        peer.is_lagging = peer.is_silent || own_acks.is_lagging(acked, deadline);
     }
 }
 

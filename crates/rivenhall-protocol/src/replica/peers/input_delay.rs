@@ -5,9 +5,8 @@
 
 use std::time::Duration;
 
-use super::MAX_JITTER;
+use super::{MAX_JITTER, Peer};
 use crate::membership::limits::Limits;
-use crate::types::ids::NodeId;
 
 /// What the socket buffers and the relays' queues hold at 100 MB/s. It also bounds the delay from
 /// liars that send false timestamps.
@@ -19,68 +18,33 @@ const MAX_DRAIN_DURATION: Duration = Duration::from_secs(5);
 /// is about 1 MB/s.
 const MIN_WINDOW_DIVISOR: usize = 256;
 
-#[derive(Clone, Copy, Debug, Default)]
-struct Connection {
-    /// Of its latest frame. A retransmission delays many frames, but they arrive together with a
-    /// timely one.
-    delay: Duration,
-    /// Of the batches of its feeds, with exponential decay.
-    recent_bytes: u64,
-}
-
-impl Connection {
-    fn is_delayed(&self, threshold: Duration) -> bool {
-        self.delay >= threshold && self.recent_bytes > 0
-    }
-}
-
 #[derive(Clone, Debug)]
 pub(super) struct InputDelayMeter {
-    /// Indexed by peer.
-    connections: Vec<Connection>,
     /// In half-lives since the clock's origin.
     decay_count: u128,
     min_delayed_bytes: u64,
     drain_deadline: Duration,
-    /// The least delay that counts.
-    threshold: Duration,
 }
 
 impl InputDelayMeter {
-    pub(super) fn new(node_count: usize, limits: &Limits) -> Self {
-        Self {
-            connections: vec![Connection::default(); node_count],
-            decay_count: 0,
-            drain_deadline: Duration::ZERO,
-            threshold: MAX_JITTER,
-            min_delayed_bytes: (limits.window_bytes / MIN_WINDOW_DIVISOR) as u64,
-        }
-    }
-
-    pub(super) fn get_delay(&self, peer: NodeId) -> Duration {
-        self.connections[peer.index()].delay
-    }
-
-    pub(super) fn add_connections(&mut self, node_count: usize) {
-        self.connections.resize_with(node_count, Connection::default);
-    }
-
-    pub(super) fn set_delay(&mut self, peer: NodeId, delay: Duration) {
-        self.connections[peer.index()].delay = delay;
-    }
-
-    pub(super) fn count_batch(&mut self, peer: NodeId, body_bytes: u32) {
-        self.connections[peer.index()].recent_bytes += u64::from(body_bytes);
+    pub(super) fn new(limits: &Limits) -> Self {
+        let min_delayed_bytes = (limits.window_bytes / MIN_WINDOW_DIVISOR) as u64;
+        Self { decay_count: 0, min_delayed_bytes, drain_deadline: Duration::ZERO }
     }
 
     /// The longest delay of a connection if this node is the cause, and otherwise zero.
-    pub(super) fn measure_delay(&mut self, now: Duration, ack_interval: Duration) -> Duration {
+    pub(super) fn measure_delay(
+        &mut self,
+        now: Duration,
+        ack_interval: Duration,
+        peers: &mut [Peer],
+    ) -> Duration {
         // The frames of one interval arrive in bursts, so a node that keeps up has queues that long.
-        self.threshold = MAX_JITTER.max(ack_interval);
-        let delayed = self.connections.iter().filter(|it| it.is_delayed(self.threshold));
-        let max_delay = delayed.clone().map(|it| it.delay).max().unwrap_or_default();
+        let threshold = MAX_JITTER.max(ack_interval);
+        let delayed = peers.iter().filter(|it| it.queue_delay >= threshold && it.recent_bytes > 0);
+        let max_delay = delayed.clone().map(|it| it.queue_delay).max().unwrap_or_default();
         let delayed_sizes = delayed.map(|it| it.recent_bytes);
-        let sizes = self.connections.iter().map(|it| it.recent_bytes);
+        let sizes = peers.iter().map(|it| it.recent_bytes);
         let delayed_bytes: u64 = delayed_sizes.clone().sum();
         let is_majority =
             delayed_bytes > self.min_delayed_bytes.max(sizes.clone().sum::<u64>() / 2);
@@ -94,7 +58,7 @@ impl InputDelayMeter {
 
         let decay_count = now.as_millis() / HALF_LIFE.as_millis();
         let shift = (decay_count - std::mem::replace(&mut self.decay_count, decay_count)).min(63);
-        self.connections.iter_mut().for_each(|it| it.recent_bytes >>= shift);
+        peers.iter_mut().for_each(|it| it.recent_bytes >>= shift);
         max_delay.min(MAX_INPUT_DELAY) * u32::from(is_majority || is_draining)
     }
 }
@@ -106,13 +70,16 @@ mod tests {
     #[test]
     fn delay_counts_only_if_it_exceeds_the_interval_for_over_half_of_a_significant_load() {
         let measure_delay_ms = |(delayed_count, body_bytes, interval_ms)| {
-            let mut meter = InputDelayMeter::new(8, &Limits::default());
-            for peer in (0..8).map(NodeId) {
-                let delay = Duration::from_millis(500) * (u32::from(peer.0) + 1);
-                meter.set_delay(peer, delay * u32::from(peer.0 < delayed_count));
-                meter.count_batch(peer, body_bytes);
-            }
-            meter.measure_delay(HALF_LIFE, Duration::from_millis(interval_ms)).as_millis()
+            let mut peers = Vec::from_iter((0..8).map(|index| Peer {
+                queue_delay: Duration::from_millis(500)
+                    * (index + 1)
+                    * u32::from(index < delayed_count),
+                recent_bytes: body_bytes,
+                ..Peer::default()
+            }));
+            let (mut meter, interval) =
+                (InputDelayMeter::new(&Limits::default()), Duration::from_millis(interval_ms));
+            meter.measure_delay(HALF_LIFE, interval, &mut peers).as_millis()
         };
         let cases = [(4, 90_000, 30), (5, 90_000, 30), (8, 90_000, 30), (8, 1000, 30)];
         assert_eq!(cases.map(measure_delay_ms), [0, 2500, 3000, 0]);

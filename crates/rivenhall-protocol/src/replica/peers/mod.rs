@@ -8,7 +8,7 @@ mod topology;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use self::health::{Health, OwnAcks};
+use self::health::OwnAcks;
 use self::input_delay::InputDelayMeter;
 use self::remoteness::Remoteness;
 pub(super) use self::topology::Topology;
@@ -38,7 +38,17 @@ pub(super) struct Peer {
     /// These two are as the node reports them.
     pub(super) load: NodeLoad,
     pub(super) quorum_round_trip_ms: Option<u16>,
-    health: Health,
+    /// How long its latest frame has waited in queues. A retransmission delays many frames, but they
+    /// arrive together with a timely one.
+    pub(super) queue_delay: Duration,
+    /// Of the batches of its feeds, with exponential decay.
+    recent_bytes: u64,
+    /// When a message last came from it, or a new ack of it from anyone.
+    pub(super) last_received_at: Duration,
+    /// Whether it has stopped sending. The transport takes seconds to notice that.
+    pub(super) is_silent: bool,
+    /// Whether its acks have stopped or fallen behind.
+    pub(super) is_lagging: bool,
     /// When a message of it last arrived without having waited in a queue.
     drained_at: Duration,
 }
@@ -66,7 +76,7 @@ impl Peers {
             remoteness: Remoteness::new(committee.quorum()),
             entries: vec![Peer::default(); committee.size()],
             own_acks: OwnAcks::new(committee.max_faulty()),
-            input_delay_meter: InputDelayMeter::new(committee.size(), committee.limits()),
+            input_delay_meter: InputDelayMeter::new(committee.limits()),
             stall_timeout: MAX_JITTER,
             input_delay: Duration::ZERO,
             queued_ratio: 0.0,
@@ -75,14 +85,14 @@ impl Peers {
         }
     }
 
-    /// `regions` is indexed by node.
-    pub(super) fn handle_committee(&mut self, regions: Vec<String>, committee: &Committee) {
-        self.topology = Topology::new(self.topology.own_node, committee, &regions);
+    /// `regions` is indexed by node. Returns whether the topology has changed.
+    pub(super) fn handle_committee(&mut self, regions: Vec<String>, committee: &Committee) -> bool {
         self.entries.resize_with(committee.size(), Peer::default);
         committee.node_ids().for_each(|node| self[node].is_voter = committee.is_voter(node));
         self.remoteness = Remoteness::new(committee.quorum());
         self.own_acks = OwnAcks::new(committee.max_faulty());
-        self.input_delay_meter.add_connections(committee.size());
+        let topology = Topology::new(self.topology.own_node, committee, &regions);
+        std::mem::replace(&mut self.topology, topology) != self.topology
     }
 
     pub(super) fn connected_ids(&self) -> impl Iterator<Item = NodeId> + Clone {
@@ -114,20 +124,6 @@ impl Peers {
         self.queued_ratio >= MIN_CONGESTED_RATIO
     }
 
-    /// Whether the acks of `peer` have stopped or fallen behind.
-    pub(super) fn is_lagging(&self, peer: NodeId) -> bool {
-        self[peer].health.is_lagging
-    }
-
-    /// Whether `peer` has stopped sending. The transport takes seconds to notice that.
-    pub(super) fn is_silent(&self, peer: NodeId) -> bool {
-        self[peer].health.is_silent
-    }
-
-    pub(super) fn get_last_received_time(&self, peer: NodeId) -> Duration {
-        self[peer].health.last_received_at
-    }
-
     /// For how long the response to a request of `sent_at` may have been in transit. Later messages
     /// of `peer` would wait behind it, so a timely one shows that it was not.
     pub(super) fn get_transit_time(
@@ -139,35 +135,26 @@ impl Peers {
         now.saturating_sub(sent_at.max(self[peer].drained_at))
     }
 
-    /// How long the latest frame of `peer` has waited in queues.
-    pub(super) fn get_queue_delay(&self, peer: NodeId) -> Duration {
-        self.input_delay_meter.get_delay(peer)
-    }
-
-    pub(super) fn handle_queue_delay(&mut self, peer: NodeId, delay: Duration) {
-        self.input_delay_meter.set_delay(peer, delay);
-    }
-
     pub(super) fn count_fault(&mut self, peer: NodeId, reason: &'static str) {
         *self[peer].fault_counts.entry(reason).or_default() += 1;
     }
 
     pub(super) fn handle_message(&mut self, now: Duration, peer: NodeId) {
-        self[peer].health.last_received_at = now;
-        if self.get_queue_delay(peer) < MAX_JITTER {
+        self[peer].last_received_at = now;
+        if self[peer].queue_delay < MAX_JITTER {
             self[peer].drained_at = now;
         }
     }
 
     pub(super) fn handle_new_ack(&mut self, now: Duration, signer: NodeId) {
         self.last_activity_at = now;
-        self[signer].health.last_received_at = now;
+        self[signer].last_received_at = now;
     }
 
     /// A response often meets a connection in slow start, which is no congestion.
     pub(super) fn handle_pushed_batch(&mut self, now: Duration, peer: NodeId, body_bytes: u32) {
         self.last_activity_at = now;
-        self.input_delay_meter.count_batch(peer, body_bytes);
+        self[peer].recent_bytes += u64::from(body_bytes);
     }
 
     pub(super) fn get_timeout(&self) -> Option<Duration> {
@@ -191,7 +178,7 @@ impl Peers {
         self.next_check_at = now + self.stall_timeout / CHECKS_PER_STALL_TIMEOUT;
         // Connections are read in turn, so one sample often misses a queue.
         let decayed = self.input_delay.min(MAX_ROUND_TRIP).mul_f64(DECAY_FACTOR);
-        let measured = self.input_delay_meter.measure_delay(now, timing.round);
+        let measured = self.input_delay_meter.measure_delay(now, timing.round, &mut self.entries);
         let is_queued = f64::from(!measured.is_zero() || outbox.is_backlogged());
         self.queued_ratio = is_queued + (self.queued_ratio - is_queued) * DECAY_FACTOR;
         self.input_delay = measured.max(decayed * u32::from(decayed >= MAX_JITTER));
@@ -201,7 +188,7 @@ impl Peers {
             self.handle_local_pause(now);
         }
         outbox.counters.check(!self.is_congested(), Counter::Congested);
-        if self.topology.has_relays() {
+        if self.topology.has_relays {
             self.check_health(now, tally);
             self.remoteness.advance(now, &self.entries);
         }

@@ -31,8 +31,7 @@ impl Remoteness {
             return;
         }
         self.next_update_at = now + UPDATE_INTERVAL;
-        let healthy_peers =
-            peers.iter().filter(|peer| peer.is_connected && !peer.health.is_lagging);
+        let healthy_peers = peers.iter().filter(|peer| peer.is_connected && !peer.is_lagging);
         let mut round_trips = Vec::from_iter(healthy_peers.clone().filter_map(|it| it.round_trip));
         let mut reports_ms = Vec::from_iter(healthy_peers.filter_map(|it| it.quorum_round_trip_ms));
         round_trips.sort_unstable();

@@ -215,7 +215,7 @@ fn is_opened(chain: NodeId, incarnation: Incarnation, tally: &Tally, state: &Dur
 
 fn get_silence(node: NodeId, demand: &Demand) -> Cause {
     let counter = demand.tally.get_newest_ack(node).map_or(0, |ack| ack.statement.counter);
-    Cause::Silence(demand.peers.get_last_received_time(node), counter)
+    Cause::Silence(demand.peers[node].last_received_at, counter)
 }
 
 fn find_cause(node: NodeId, demand: &Demand, state: &DurableState) -> Option<Cause> {
