@@ -90,3 +90,35 @@ No mutant and no failed seed was deleted, and no check of agreement, order or on
 - `membership.rs` names an absent learner where the promotion now waits. `governance.rs` expects another error for a reused key. The Python tests wait until a paused process has stopped.
 
 Not read: new tests, long additions to existing files, the models' own changes, and the end of the longest hunks of `mutations.toml`.
+
+## Restoring the weaker tests
+
+A third model, which had written none of those changes, restored each test and ran it, on ce318af0. No restored check found a bug in safety.
+
+| File | Outcome |
+|---|---|
+| `checks/progress.rs`, `awaits_seal` | Restored. A fork exempts a producer only while no quorum of honest voters reports one branch, and a liar only if it announces again or sends an undelivered opening after the fault phase. |
+| `checks/progress.rs`, `departed_nodes` | Restored. A producer is exempt only if all its nodes are removed. |
+| `checks/history.rs`, `compute_quorum` | Restored. B5, B9, B10 and B11 use the epochs from the batch's on, C1 those from the entered one, and S2 those from the process's start. B10 uses that epoch's f. |
+| `checks/{snapshots,retention,freshness,acks}.rs` | Restored. A joiner's exemptions end once it has had every delivery while all honest nodes knew its promotion. B4 applies up to a seal. |
+| `checks/shown.rs` | Restored. A logged batch must follow what its process had shown from memory before that record. A batch that is lost unsynced is checked only against earlier logged ones. |
+| `checks/memory.rs`, `checks/answers.rs` | Restored as proposed. |
+| `protocol/sessions.rs`, `limits.rs`, `takeovers.rs` | The three cases run after a power loss too. Until the chain is open again, the retry now gets a refusal that permits another, where it used to wait. |
+| `protocol/freshness.rs` | Restored: at most 10 probes per peer in 20 s, at 400 nodes. |
+| `storage/shards.rs` | Restored. Only openings after the comparison's start are omitted. |
+| `scenarios/reconfiguration.toml` | Restored to 15 s. It passed 3 runs on 4 cores and 3 on 2, at a load average of 36 to 53. |
+| `mutations.toml` | The mutant of the first confirmation is back with a new test, and the pulls of acks and batches have one each. |
+| `d3_outline_files_are_deleted_after_the_cut` | Restored, because the [copies](../bugs/scrub_skips_outlines.md) are gone. |
+| `scale.rs`, `protocol/slow_links.rs`, `machine.rs`, `cli/evidence.rs` | Already restored: the old sizes and seeds, the reason and the number of aborts, and syncing first in a quarter of the seeds. |
+| `protocol/regions.rs` | Partly. Small batches need no fetch. Striped ones do, 6 for 8 batches, only from their sender within its region and without a duplicate. A silent relay needs no repair across regions after 20 batches, also at its second failure. Duplicates still end only after 40. |
+| `protocol/takeovers.rs`, `o5_timeouts_double_…` | Partly. It asserts the refusal. **7 of 10 failovers need the retry,** which is now the limit: after a stall of 1.5 s, the token arrives after the timeout of 2 s. |
+| `lying_links.rs` | Partly. Repeated batches run with mixed sizes, and with dropped pushes the best of the last three seconds must add under 80 ms. **Changing credit and liars on all links are not bypassed within 5 s:** in 8 seeds on each of two builds, the last second had a p99 above 570 ms in 10 of 16 and in 16 of 16 runs, against 1 of 16 with dropped pushes alone. A wider assertion had passed by chance, and its failure looked like a regression until the other seeds had run. |
+| `protocol/acking.rs` | Not restored. With 100 ms it fails. Each punctual timeout takes 3 ms off the stretch, and the new dissemination probably adds timeouts (read). Late timeouts during that time are what the test's loop already has. |
+| The three floods of `clearance.rs` | Not restored. They tested the suspension of clients for a check, which is deleted. `slow_links.rs` has the outcome for one flooding client. |
+| `faults/members.rs`, `faults/governance.rs` | Not restored. A retirement that never ends still fails its seed, but the number of the operators' retries has no limit. |
+| `scenarios/scale-256.toml`, `scale-1000.toml` | Not restored. Neither fits on one machine, and the present limits are already missed ([large runs](large-runs.md)). |
+| `protocol/retention.rs` | Nothing to restore. |
+
+The first form of the narrower `awaits_seal` exempted only a liar that announces again, and failed 1 of 3,600 seeds. There a liar showed its opening only to its sibling, which dropped the batch
+that all other nodes had acked. The sibling's takeover forgot that opening after each stall, but fetched from the liar first and so got it again. That stops only the liar's firm, until the seal (O4).
+Ignoring a lower opening during one's own attempt might end it; that was not tried.

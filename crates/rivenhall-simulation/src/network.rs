@@ -345,6 +345,9 @@ fn receive_frame(world: &mut World, id: ProcessId, peer: NodeId, frame: Frame) {
     if let PeerMessage::Recovery(RecoveryMessage::Response { .. }) = message {
         world.get_process(id).responders.insert(peer);
     }
+    if let PeerMessage::Batch(batch) = &message {
+        checks::record_received_batch(world, batch.header());
+    }
     if let PeerMessage::Ack(ack) = &message {
         let (now, process) = (world.now, world.get_process(id));
         process.received_acks.insert_ack(process.read_clock(now), ack);

@@ -64,11 +64,22 @@ fn r6_liars_that_drop_pushes_announce_falsely_or_repeat_batches_are_bypassed() {
 
 #[test]
 fn r6_liars_on_rarely_used_paths_or_with_changing_credit_cost_a_bounded_time() {
-    let strategies = [&[DropPushes][..], &[DropPushes, FalseCredit]];
+    let strategies = [&[DropPushes][..], &[DropPushes, FalseCredit], &[DropPushes, RepeatBatches]];
     assert_bounded_cost(SCATTERED_LIARS, &list_mixed_sizes(), &strategies);
 }
 
 #[test]
 fn r6_liars_on_all_links_of_a_node_cost_a_bounded_time() {
     assert_bounded_cost(ECLIPSING_LIARS, &list_mixed_sizes(), &[&[DropPushes, FalseAnnouncements]]);
+}
+
+/// Any one second may contain the first use of a path.
+#[test]
+fn r6_liars_that_drop_pushes_of_mixed_sizes_are_bypassed() {
+    let measure_best_second = |behavior| {
+        let latencies_ms = measure_seconds(SCATTERED_LIARS, &list_mixed_sizes(), &[behavior]);
+        latencies_ms[3..].iter().copied().min().unwrap()
+    };
+    let [silent_ms, lying_ms] = [Silent, DropPushes].map(measure_best_second);
+    assert!(lying_ms < silent_ms + ROUND_TRIP_MS / 2, "{lying_ms} ms against {silent_ms}");
 }

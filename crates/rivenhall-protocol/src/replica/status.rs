@@ -17,6 +17,8 @@ pub struct BufferUsage {
     /// The member's stored, undelivered batches.
     pub pending_count: usize,
     pub pending_bytes: usize,
+    /// B2: the part of `pending_bytes` that stays in memory.
+    pub resident_bytes: usize,
     /// The member's batches that wait for their parents.
     pub reordered_count: usize,
     pub ack_count: usize,
@@ -132,6 +134,7 @@ impl<'a> StatusView<'a> {
         BufferUsage {
             pending_count: chain.pending_count(),
             pending_bytes: chain.pending_bytes(),
+            resident_bytes: chain.pending_batches().map(|batch| batch.resident_bytes()).sum(),
             reordered_count: intake.count_buffered(member),
             ack_count: tally.count_acks(member),
         }

@@ -65,7 +65,7 @@ impl PendingBatch {
     }
 
     /// The part of the weight that stands for memory. Transfers and fingerprints are in no summary.
-    fn resident_bytes(&self) -> usize {
+    pub(crate) fn resident_bytes(&self) -> usize {
         if self.header.is_control() || self.header.is_legacy() {
             return self.weight_bytes() as usize;
         }

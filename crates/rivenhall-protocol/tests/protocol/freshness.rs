@@ -309,3 +309,25 @@ fn c1_clients_share_one_probe_for_longer_at_a_long_interval() {
     };
     assert_eq!([SECOND / 4, SECOND].map(count_probes), [6, 1]);
 }
+
+#[test]
+fn c1_idle_node_of_a_large_committee_probes_each_peer_at_most_every_two_seconds() {
+    let mut node = Node::new(&Fixture::with_firms(400, 1), 0);
+    node.run_for(5 * SECOND);
+    (node.has_scripted_checks, node.sent) = (false, Vec::new());
+    let mut probe_counts = [0; 400];
+    for _ in 0..200 {
+        node.run_for(100 * MILLISECOND);
+        for (peer, message) in std::mem::take(&mut node.sent) {
+            if let PeerMessage::Probe(Probe::Request(round) | Probe::DeferredRequest(round)) =
+                message
+            {
+                let (delivered, hold_time) = (Position::zeroed(400), Duration::ZERO);
+                let response = Probe::Response { round, hold_time, delivered, unix_ms: None };
+                node.replica.handle_message(node.now, peer.unwrap(), PeerMessage::Probe(response));
+                probe_counts[peer.unwrap().index()] += 1;
+            }
+        }
+    }
+    assert!(probe_counts[1..].iter().all(|count| (4..=10).contains(count)), "{probe_counts:?}");
+}

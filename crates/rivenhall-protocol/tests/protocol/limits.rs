@@ -42,6 +42,24 @@ fn measure_state_bytes(node: &Node) -> usize {
 }
 
 #[test]
+fn d1_expiry_outlasts_a_power_loss() {
+    for restart in Restart::ALL {
+        let mut cluster = Cluster::new(&Fixture::new());
+        for minute in [20, 79, 80] {
+            assert_eq!(submit_first(&mut cluster.nodes[0], &create_unnamed(minute, 0)), None);
+        }
+        report_clock(&mut cluster, &[0], &[100, 100, 5000, 100, 50, 50]);
+        cluster.nodes[0].write_checkpoint();
+        cluster.nodes[0].restart_replica(restart);
+        report_clock(&mut cluster, &[0], &[50; 3]);
+        let (node, expiry_unix_ms) = (&mut cluster.nodes[0], 79 * MINUTE_MS + 1);
+        let refusal = submit_first(node, &create_unnamed(79, 0));
+        assert_eq!(refusal, Some(RefusalReason::ProducerExpired { expiry_unix_ms }));
+        assert_eq!(submit_first(node, &create_unnamed(80, 1)), None);
+    }
+}
+
+#[test]
 fn d1_expiry_is_durable_and_ignores_one_wrong_clock_reading() {
     let mut cluster = Cluster::new(&Fixture::new());
     for minute in [20, 79, 80] {

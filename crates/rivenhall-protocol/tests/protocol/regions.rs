@@ -94,7 +94,7 @@ fn r6_small_batches_enter_a_region_once_at_the_rank_of_their_sender() {
     let mut load = Load::new(1);
     let observations = load.publish_batches(8, |_, _| false);
     load.assert_delivered_without_repair(&observations, &[0, 1, 2, 3, 4, 5]);
-    assert_eq!(observations.batch_links.len(), 8 * 5);
+    assert_eq!((observations.batch_links.len(), &observations.fetch_links[..]), (8 * 5, &[][..]));
     assert_eq!(observations.list_cross_region_links(), [(0, 3)].into());
 }
 
@@ -180,6 +180,8 @@ fn r6_large_batches_are_striped_over_all_ranks() {
     let observations = load.publish_batches(8, |_, _| false);
     load.assert_delivered_without_repair(&observations, &[0, 1, 2, 3, 4, 5]);
     assert_eq!(observations.batch_links.len(), 8 * 5);
+    // Only the sender's own region pulls, from the sender.
+    assert!(observations.fetch_links.iter().all(|link| link.1 == 0), "{observations:?}");
     assert_eq!(observations.list_cross_region_links(), [(0, 3), (1, 4), (2, 5)].into());
 }
 
@@ -189,15 +191,20 @@ fn r6_silent_relay_is_skipped_until_it_has_caught_up() {
         let mut load = Load::new(STRIPED_BYTES);
         let is_dropped =
             |link: Link, _: &PeerMessage| link.0 == silent_node || link.1 == silent_node;
-        // The subscriptions that have bridged the failure end only after 400 ms of duplicates.
-        load.publish_batches(40, is_dropped);
-        let during_outage = load.publish_batches(8, is_dropped);
-        load.assert_delivered_without_repair(&during_outage, &other_nodes);
-        assert_eq!(during_outage.batch_links.len(), 8 * 4);
+        // A path that fails again costs no more than the first time.
+        for _ in 0..2 {
+            // The subscriptions that have bridged the failure end only after 400 ms of duplicates.
+            load.publish_batches(20, is_dropped);
+            let during_repair = load.publish_batches(20, is_dropped);
+            load.assert_delivered_without_repair(&during_repair, &other_nodes);
+            let during_outage = load.publish_batches(8, is_dropped);
+            load.assert_delivered_without_repair(&during_outage, &other_nodes);
+            assert_eq!(during_outage.batch_links.len(), 8 * 4);
 
-        load.publish_batches(100, |_, _| false);
-        let after_outage = load.publish_batches(8, |_, _| false);
-        assert_eq!(after_outage.list_cross_region_links(), [(0, 3), (1, 4), (2, 5)].into());
+            load.publish_batches(100, |_, _| false);
+            let after_outage = load.publish_batches(8, |_, _| false);
+            assert_eq!(after_outage.list_cross_region_links(), [(0, 3), (1, 4), (2, 5)].into());
+        }
     }
 }
 

@@ -300,3 +300,30 @@ fn d5_message_without_an_acked_predecessor_is_refused_with_the_next_free_number(
     assert_eq!(node.take_events(1), create_refusal(3, 2, RefusalReason::SequenceGap));
     assert_eq!(count_sent_messages(&node), 0);
 }
+
+/// The peers have acked the batch, and its sender has lost those acks.
+#[test]
+fn d1_retry_of_an_undelivered_number_is_compared_after_a_power_loss() {
+    for restart in Restart::ALL {
+        let mut cluster = Cluster::new(&Fixture::with_firms(4, 2));
+        cluster.run_for(2 * SECOND);
+        cluster.nodes[0].submit_numbers(1, 1..=1, "a");
+        cluster.run_with_links(50 * MILLISECOND, |_, destination| destination != 0);
+        assert_eq!(cluster.list_sequences(0)[0], 0);
+        cluster.nodes[0].write_checkpoint();
+        cluster.nodes[0].restart_replica(restart);
+        // B12: until its chain is open again, the node cannot tell what becomes of the number.
+        cluster.nodes[0].submit_numbers(2, 1..=1, "other");
+        let events = cluster.nodes[0].take_events(2);
+        let is_retryable = |it: &Refusal| matches!(it.reason, RefusalReason::Recovering(_));
+        assert!(
+            matches!(&events[..], [SessionEvent::Refused(it)] if is_retryable(it)),
+            "{events:?}"
+        );
+        cluster.run_for(10 * SECOND);
+        cluster.nodes[0].submit_numbers(3, 1..=1, "other");
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.nodes[0].take_events(3), [create_comparison(&[1], "other", 2)]);
+        assert_eq!(cluster.list_sequences(0), [1; 4]);
+    }
+}

@@ -123,6 +123,11 @@ fn s2_batch_that_a_handover_has_dropped_is_not_lost() {
     let opening = fixture.create_handover(1, 1, &batches[0], &[1, 2, 3]);
     node.receive_frame(1, &fixture.sign_opening(&opening, &fixture.draft_first(0).sign()));
     assert_eq!(node.get_member(0).stored_height, Height(1));
+    // B12: after a power loss, no header of that incarnation counts as lost.
+    for mut node in node.clone().list_restart_variants().into_iter().skip(1) {
+        node.receive_frame(2, &batches[2]);
+        assert!(matches!(node.replica.phase(), Phase::Settling { .. }));
+    }
     for mut node in node.list_drained_variants() {
         node.receive_frame(2, &batches[2]);
         assert!(matches!(node.replica.phase(), Phase::Settling { .. }));
@@ -431,14 +436,19 @@ fn o5_silence_counts_from_the_first_delivery_that_the_sibling_has_not_acked() {
 #[test]
 fn o5_timeouts_double_so_that_a_starved_sibling_causes_no_series_of_takeovers() {
     let mut cluster = create_cluster(4, 2);
+    let mut retry_count = 0;
     for number in (2..22).step_by(2) {
         cluster.nodes[1].submit_numbers(number, number..=number, "b");
         run_without(&mut cluster, 0, SECOND * 3 / 2);
         cluster.run_for(3 * SECOND);
         // The stall drops requests, so the token may arrive after the refusal. The client then retries.
         if cluster.list_sequences(1)[1] < number / 2 {
+            let events = cluster.nodes[1].take_events(number);
+            let reason = RefusalReason::NumberUnconfirmed;
+            let refusal = Refusal { first_number: number, next_number: number, reason };
+            assert_eq!(events, [SessionEvent::Refused(refusal)]);
+            retry_count += 1;
             cluster.nodes[1].replica.close_session(SessionId(number));
-            cluster.nodes[1].take_events(number);
             cluster.nodes[1].submit_numbers(number, number..=number, "b");
         }
         cluster.run_for(3 * SECOND);
@@ -451,6 +461,7 @@ fn o5_timeouts_double_so_that_a_starved_sibling_causes_no_series_of_takeovers() 
         cluster.nodes[..2].iter_mut().for_each(|it| it.replica.close_session(SessionId(number)));
     }
     assert_eq!(count_takeovers(&cluster.nodes[1]), 2);
+    assert!(retry_count <= 7, "{retry_count} of 10 failovers need a retry");
 }
 
 #[test]

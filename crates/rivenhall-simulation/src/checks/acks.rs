@@ -22,7 +22,17 @@ pub(super) fn check_ack(history: &mut History, log: &LogModel, ack: &Ack, covera
     for (chain, tip) in history.committee.node_ids().zip(ack.tips.iter_tips()) {
         let previous_tip = previous.map_or(Tip::default(), |it| it.get_tip(chain));
         // M9: a seal drops what is beyond it.
-        let is_sealed = log.replayed_state.committee().get_seal(chain).is_some();
+        let seal = log.replayed_state.committee().get_seal(chain);
+        let is_sealed = seal.is_some();
+        if let Some(seal) = seal {
+            let height = previous_tip.height.min(seal.end.height);
+            let [previous, sealed, new] =
+                [previous_tip, seal.end, tip].map(|it| history.find_ancestor(it, height));
+            assert!(
+                previous != sealed || new == sealed,
+                "B4: node {node} leaves {chain}/{height}, within its seal"
+            );
+        }
         if !is_sealed && history.find_ancestor(tip, previous_tip.height) != previous_tip.digest {
             check_branch_change(history, log, ack, chain, previous_tip);
             coverage.count("B4: acked branch left");

@@ -1,7 +1,9 @@
 //! What an honest node may answer to a client (B5, D1).
 
 use rand::RngExt;
-use rivenhall_protocol::{CertificateVerifier, Digest, MessageId, ProducerName, Receipt};
+use rivenhall_protocol::{
+    CertificateError, CertificateVerifier, Digest, MessageId, ProducerName, Receipt,
+};
 use rivenhall_storage::StorageError;
 
 use super::check_read;
@@ -73,6 +75,11 @@ pub(crate) fn check_certificate(world: &mut World, process: ProcessId, id: Messa
         Ok(()),
         "B5: the certificate of {id}"
     );
+    // M14: without endorsements, an auditor rejects exactly the certificates of a stale epoch.
+    let epoch = certificate.get_committee(&world.committee).expect("it is verified").epoch();
+    let expected =
+        if world.committee.is_stale(epoch) { Err(CertificateError::Stale(epoch)) } else { Ok(()) };
+    assert_eq!(certificate.verify(&world.committee), expected, "M14: the certificate of {id}");
     let expected = find_fingerprint(world, process.machine, id);
     assert_eq!(Some(certificate.fingerprint), expected, "P2: the certificate of {id}");
     world.coverage.count("B5: message certificate verified");

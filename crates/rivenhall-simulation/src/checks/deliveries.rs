@@ -102,7 +102,7 @@ pub(super) fn check_delivery(
     let (header, ackers) = (known.header().clone(), &known.ackers);
     assert_eq!((header.sender, header.height), (chain, height), "B5: node {node}");
     assert!(
-        ackers.len() + faulty_count >= history.compute_quorum(),
+        ackers.len() + faulty_count >= history.compute_quorum(header.epoch),
         "B5: node {node} delivers {}, which only the honest nodes {ackers:?} have acked",
         describe_batch(&header)
     );

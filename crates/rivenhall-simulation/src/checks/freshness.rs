@@ -42,7 +42,8 @@ impl ReceivedAcks {
 pub(super) fn check_freshness(world: &mut World, id: ProcessId) {
     let (now, committee) =
         (world.now, world.get_process(id).replica.durable_state().committee().clone());
-    let quorum = world.history.compute_quorum();
+    let epoch = world.get_process(id).replica.durable_state().entered_committee().epoch();
+    let quorum = world.history.compute_quorum(epoch);
     let node = world.machines[id.machine].node;
     let process = world.get_process(id);
     let freshness = process.replica.status_view().get_freshness();
@@ -63,7 +64,7 @@ pub(super) fn check_freshness(world: &mut World, id: ProcessId) {
         let peers = Vec::from_iter(signers.filter(|&it| {
             it != node
                 && !world.config.is_faulty(it)
-                && committee.genesis().contains(it)
+                && !world.history.is_joining(it)
                 && committee.is_voter(it)
         }));
         assert!(

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rivenhall_protocol::{
-    Cursor, Digest, Header, Height, Incarnation, MessageId, NodeId, Position, SharedCommittee, Tip,
-    VerifiedBatch,
+    Cursor, Digest, Header, Height, Incarnation, LogIndex, MessageId, NodeId, Position,
+    SharedCommittee, Tip, VerifiedBatch,
 };
 
 use super::log_model::LogModel;
@@ -37,8 +37,16 @@ pub(crate) struct History {
     pub(super) announcements: BTreeSet<(NodeId, Incarnation)>,
     /// By node, what it has shown to subscribers from any of its disks.
     pub(crate) shown_by_node: Vec<Position>,
-    /// B11: by node, what it has shown from memory, and that as of its last start.
+    /// B11: by node, what it has shown from memory, and that as of its last start or own batch.
     pub(super) shown_from_memory: Vec<[Position; 2]>,
+    /// B11: by node, what its process has shown from memory, each with the replica's last index then.
+    pub(super) shown_by_process: Vec<Vec<(LogIndex, NodeId, Height)>>,
+    /// By node, the epoch that it had entered at its last start.
+    pub(super) start_epochs: Vec<u64>,
+    /// The added nodes that have once had every delivery while all honest nodes knew them as voters.
+    pub(super) joined_nodes: BTreeSet<NodeId>,
+    /// O4: the chains of which a liar has sent a new announcement or an undelivered opening after the fault phase.
+    pub(super) superseded_by_liars: BTreeSet<NodeId>,
     /// The part of `shown` that its node had confirmed.
     pub(super) confirmed: Position,
     /// By node, `confirmed` at its last disk loss.
@@ -91,6 +99,10 @@ impl History {
             announcements: BTreeSet::new(),
             shown_by_node: vec![Position::default(); node_count],
             shown_from_memory: vec![Default::default(); node_count],
+            shown_by_process: vec![Vec::new(); node_count],
+            start_epochs: vec![0; node_count],
+            joined_nodes: BTreeSet::new(),
+            superseded_by_liars: BTreeSet::new(),
             confirmed: Position::default(),
             confirmed_before_loss: vec![Position::default(); node_count],
             has_disk_loss: false,
@@ -107,10 +119,16 @@ impl History {
         }
     }
 
-    /// The smallest size at which any two sets of voters share more than f, in the epoch where that is least.
-    pub(super) fn compute_quorum(&self) -> usize {
-        let epochs = (0..=self.committee.epoch()).map(|epoch| self.compute_epoch_quorum(epoch));
-        epochs.min().expect("there is an epoch")
+    /// The smallest size at which any two sets of voters share more than f, in the epoch from
+    /// `first_epoch` on where that is least.
+    pub(super) fn compute_quorum(&self, first_epoch: u64) -> usize {
+        let epochs = first_epoch..=self.committee.epoch();
+        epochs.map(|epoch| self.compute_epoch_quorum(epoch)).min().expect("first_epoch is decided")
+    }
+
+    /// M1: nobody delivers or confirms a batch in an earlier epoch than its header's.
+    pub(super) fn get_batch_epoch(&self, chain: NodeId, height: Height) -> u64 {
+        self.get_delivered(chain, height).map_or(0, |known| known.header().epoch)
     }
 
     pub(super) fn compute_epoch_quorum(&self, epoch: u64) -> usize {
@@ -120,8 +138,14 @@ impl History {
     }
 
     /// B10. No change lowers f.
-    pub(super) fn compute_early_quorum(&self) -> usize {
-        self.compute_quorum().min((self.committee.genesis().size() - 1) / 3 + 2)
+    pub(super) fn compute_early_quorum(&self, first_epoch: u64) -> usize {
+        let committee = self.committee.get_committee(first_epoch).expect("it is decided");
+        self.compute_quorum(first_epoch).min((committee.voter_ids().count() - 1) / 3 + 2)
+    }
+
+    /// M11: whether nobody has had to retain anything for `node` yet.
+    pub(super) fn is_joining(&self, node: NodeId) -> bool {
+        !self.committee.genesis().contains(node) && !self.joined_nodes.contains(&node)
     }
 
     pub(super) fn insert_batch(&mut self, batch: &Arc<VerifiedBatch>) {

@@ -27,6 +27,11 @@ pub(super) fn check_memory(world: &World, replica: &Replica, status: &Status) {
     {
         check_bound("pending_count", usage.pending_count, max_pending_count);
         check_bound("pending_bytes", usage.pending_bytes, max_pending_bytes);
+        check_bound(
+            "resident_bytes",
+            usage.resident_bytes,
+            2 * limits.window_bytes + limits.max_batch_bytes,
+        );
         check_bound("reordered_count", usage.reordered_count, 2 * max_pending_count);
         check_bound("ack_count", usage.ack_count, MAX_ACKS_PER_SIGNER);
     }

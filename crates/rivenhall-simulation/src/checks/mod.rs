@@ -33,7 +33,7 @@ pub(crate) use self::freshness::ReceivedAcks;
 pub(crate) use self::history::History;
 pub(crate) use self::log_model::LogModel;
 pub(crate) use self::numbers::{get_receipt_number, record_receipt, record_submission};
-pub(crate) use self::progress::start_progress_check;
+pub(crate) use self::progress::{record_received_batch, start_progress_check};
 pub(crate) use self::recovery::list_witnesses;
 pub(crate) use self::retention::{
     check_deletion, check_expiry, check_held_space, check_maintenance,
@@ -187,6 +187,11 @@ fn check_record(world: &mut World, machine: usize, record: &Record) {
                 && !log.replayed_state.is_recovering()
             {
                 batches::check_own_batch(history, log, batch);
+                shown::record_own_batch(
+                    history,
+                    machine,
+                    LogIndex(log.replayed_state.last_index().0 + 1),
+                );
                 shown::check_own_header(history, machine, batch.header());
                 coverage.add_events("O9: empty batch sent", batch.body().is_empty().into());
                 numbers::check_accepted(world, batch);

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use rivenhall_protocol::{Height, NodeId, Position, Token};
+use rivenhall_protocol::{Header, Height, NodeId, Position, Tip, Token};
 
 use super::epochs::find_unfinished_change;
 use crate::clients::{Producer, start_producer};
@@ -85,17 +85,15 @@ fn remove_sealed_batches(world: &World, target: &mut Position) {
 fn find_unresolved_producer(world: &World) -> Option<String> {
     // O4: a liar can stop its own firm, and no other.
     let mut stopped_firms = world.history.stopped_firms.clone();
-    // The clients of a removed node may have no other.
-    let is_departed = |&it: &NodeId| world.committee.is_removed(it) && !world.config.is_faulty(it);
-    let departed_nodes = world.committee.node_ids().filter(is_departed);
-    stopped_firms.extend(departed_nodes.map(|it| world.committee.firm_name(it).into()));
     for machine in &world.machines {
         let mut behaviors = machine.liar.iter().flat_map(|liar| liar.lie_counts().keys());
         if behaviors.any(|it| [Behavior::RepeatTakeovers, Behavior::ForkHandover].contains(it)) {
             stopped_firms.insert(world.committee.firm_name(machine.node).into());
         }
     }
-    let is_stopped = |it: &Producer| stopped_firms.contains(&it.firm) || awaits_seal(world, it);
+    let is_stopped = |it: &Producer| {
+        stopped_firms.contains(&it.firm) || has_departed(world, it) || awaits_seal(world, it)
+    };
     let producers = world.producers.iter().enumerate();
     let mut producers = producers.filter(|(_, it)| !it.depends_on(&is_stopped, &world.producers));
     producers.find_map(|(index, producer)| {
@@ -104,34 +102,49 @@ fn find_unresolved_producer(world: &World) -> Option<String> {
     })
 }
 
-/// Whether the producer's next token may stay with its chain until a seal: that chain is forked (O7), or
-/// its lying node keeps announcing incarnations, which supersede every handover (O4).
-fn awaits_seal(world: &World, producer: &Producer) -> bool {
-    const ANNOUNCING_BEHAVIORS: [Behavior; 3] =
-        [Behavior::ForkByRecovery, Behavior::BogusOpening, Behavior::WithholdOpening];
-    let Some(number) = producer.find_unresolved_number() else { return false };
-    let state = &world.machines[producer.nodes[0].index()].log.replayed_state;
-    let token = Token::from_message(producer.name.to_key(), number);
-    let Some(owner) = state.find_owner(token) else { return false };
-    let liars = world.machines.iter().filter(|it| it.node == owner).flat_map(|it| &it.liar);
-    let mut behaviors = liars.flat_map(|liar| liar.lie_counts().keys());
-    state.evidence().any(|it| it.sender() == owner)
-        || behaviors.any(|it| ANNOUNCING_BEHAVIORS.contains(it))
-        || has_superseded_handovers(world, owner, producer.nodes[0])
+/// S5: a liar's opening makes its sibling drop the batches that a handover must follow, as often as it arrives.
+pub(crate) fn record_received_batch(world: &mut World, header: &Header) {
+    if world.now > world.faults_end_at
+        && header.is_opening()
+        && world.config.is_faulty(header.signer())
+    {
+        let height = Height(world.history.chains[header.sender.index()].len() as u64);
+        let delivered = world.history.get_delivered(header.sender, height);
+        if delivered.is_none_or(|it| it.header().incarnation < header.incarnation) {
+            world.history.superseded_by_liars.insert(header.sender);
+        }
+    }
 }
 
-/// Whether the liar `chain` has announced many incarnations above what `node` has delivered. One that
-/// withholds each handover's certificate does so without a behavior of its own, by reopening its chain (O6).
-fn has_superseded_handovers(world: &World, chain: NodeId, node: NodeId) -> bool {
-    const MIN_ANNOUNCEMENT_COUNT: usize = 8;
-    let (history, height) = (&world.history, world.machines[node.index()].log.delivered[chain]);
-    let delivered = history.get_delivered(chain, height).map(|it| it.header().incarnation);
-    let announcements = history.announcements.iter().filter(|&&(announced, incarnation)| {
-        announced == chain
-            && incarnation.get_writer() == Some(chain)
-            && Some(incarnation) > delivered
-    });
-    world.config.is_faulty(chain) && announcements.count() >= MIN_ANNOUNCEMENT_COUNT
+/// The clients of a removed node may have no other.
+fn has_departed(world: &World, producer: &Producer) -> bool {
+    producer.nodes.iter().all(|&node| world.committee.is_removed(node))
+}
+
+/// Whether the producer's next token may stay with its chain until a seal: no branch of that chain can
+/// be closed (O7), or its lying node keeps superseding the handover or its parent (O4).
+fn awaits_seal(world: &World, producer: &Producer) -> bool {
+    let Some(number) = producer.find_unresolved_number() else { return false };
+    let Some(node) = producer.nodes.iter().find(|&&it| !world.committee.is_removed(it)) else {
+        return false;
+    };
+    let state = &world.machines[node.index()].log.replayed_state;
+    let token = Token::from_message(producer.name.to_key(), number);
+    let Some(owner) = state.find_owner(token) else { return false };
+    world.history.superseded_by_liars.contains(&owner)
+        || (state.evidence().any(|it| it.sender() == owner) && !can_close_chain(world, owner))
+}
+
+/// O7: whether a quorum of honest voters reports tips of `chain` that are on one branch.
+fn can_close_chain(world: &World, chain: NodeId) -> bool {
+    let acks = world.list_honest_voters().filter_map(|it| it.log.newest_own_ack.as_ref());
+    let entries = acks.map(|ack| ack.get_entry(chain)).filter(|entry| entry.is_reported());
+    let tips = Vec::from_iter(entries.map(|entry| entry.tip));
+    let count_covered = |&tip: &Tip| {
+        tips.iter().filter(|it| world.history.find_ancestor(tip, it.height) == it.digest).count()
+    };
+    let quorum = world.history.compute_epoch_quorum(world.committee.epoch());
+    tips.iter().any(|tip| count_covered(tip) >= quorum)
 }
 
 fn find_lagging_node(world: &World, target: &Position) -> Option<String> {

@@ -25,7 +25,8 @@ pub(super) fn check_phase(world: &mut World, id: ProcessId, phase: &Phase) {
     let (index, response_count) = (id.machine, world.get_process(id).responders.len());
     assert!(
         matches!(phase, Phase::Checking { .. } | Phase::Removed)
-            || response_count + 1 >= world.history.compute_quorum(),
+            || response_count + 1
+                >= world.history.compute_quorum(world.history.start_epochs[index]),
         "S2: node {index} is in the phase {phase:?} after {response_count} responses"
     );
     let machine = &mut world.machines[index];
@@ -53,7 +54,8 @@ fn handle_unrevealed_rollback(world: &mut World, index: usize, mut witnesses: Ve
     let remaining = list_witnesses(world, &world.machines[index].log);
     witnesses.retain(|node| remaining.contains(node));
     assert!(
-        world.committee.size() - witnesses.len() >= world.history.compute_quorum(),
+        world.committee.size() - witnesses.len()
+            >= world.history.compute_quorum(world.history.start_epochs[index]),
         "S2: node {index} signs with an old disk, which the nodes {witnesses:?} can reveal"
     );
     world.coverage.count("S2: old disk that no responder reveals");

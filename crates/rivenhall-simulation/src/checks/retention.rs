@@ -4,12 +4,14 @@ use rivenhall_protocol::{Cursor, LogIndex, MaintenanceReport, MaintenanceRequest
 use rivenhall_storage::FileSystem;
 
 use crate::clients::CONSUMER_INDEX;
+use crate::machine::Machine;
 use crate::process::ProcessId;
 use crate::world::World;
 
 /// A maintenance step has ended.
 pub(crate) fn check_maintenance(world: &mut World, id: ProcessId, request: &MaintenanceRequest) {
     let (index, earliest) = (id.machine, world.get_process(id).reader.get_floor_cursor());
+    record_joined_nodes(world);
     let World { config, history, machines, .. } = &*world;
     if machines[index].is_faulty {
         return;
@@ -25,7 +27,7 @@ pub(crate) fn check_maintenance(world: &mut World, id: ProcessId, request: &Main
         return;
     }
     // A learner holds nothing, so it may be behind when it is promoted.
-    let is_holder = |node| Some(node) != history.abandoned_node && world.genesis.contains(node);
+    let is_holder = |node| Some(node) != history.abandoned_node && !history.is_joining(node);
     for machine in world.list_honest_voters().filter(|it| is_holder(it.node)) {
         assert!(
             machine.log.has_delivered(&request.stable),
@@ -42,6 +44,19 @@ pub(crate) fn check_maintenance(world: &mut World, id: ProcessId, request: &Main
         !is_held || world.subscribers[CONSUMER_INDEX].cursor.includes(&earliest),
         "G1: node {index} retires {earliest:?} before its consumer has read it"
     );
+}
+
+/// M11: once an added node has every delivery, and everyone knows its promotion, nothing that it lacks is stable.
+fn record_joined_nodes(world: &mut World) {
+    let has_joined = |joiner: &&Machine| {
+        world.history.is_joining(joiner.node)
+            && world.list_honest_machines().all(|it| {
+                it.log.replayed_state.committee().is_voter(joiner.node)
+                    && joiner.log.has_delivered(&it.log.delivered)
+            })
+    };
+    let nodes = Vec::from_iter(world.list_honest_voters().filter(has_joined).map(|it| it.node));
+    world.history.joined_nodes.extend(nodes);
 }
 
 /// A step has retired the records up to `retired_index`, although the disk had space.

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rivenhall_protocol::{Ack, Header, Height, Incarnation, MessageId, NodeId, SignedAnnouncement};
+use rivenhall_protocol::{
+    Ack, Header, Height, Incarnation, LogIndex, MessageId, NodeId, SignedAnnouncement,
+};
 
 use super::history::History;
 use crate::describe::{describe_batch, describe_heights};
@@ -51,8 +53,13 @@ pub(super) fn record_announcement(
     machine: usize,
     announcement: &SignedAnnouncement,
 ) {
+    let is_new = world.history.announcements.insert((announcement.node, announcement.incarnation));
+    let signer = announcement.get_writer().unwrap_or(announcement.node);
+    if is_new && world.now > world.faults_end_at && world.config.is_faulty(signer) {
+        world.history.superseded_by_liars.insert(announcement.node);
+    }
     let machine = &mut world.machines[machine];
-    if world.history.announcements.insert((announcement.node, announcement.incarnation))
+    if is_new
         && announcement.node == machine.node
         && let Some(process) = &mut machine.process
     {
@@ -67,7 +74,8 @@ pub(super) fn check_confirmation(world: &mut World, machine: usize, id: MessageI
     let Some(process) = machine.process.as_ref().filter(|_| machine.disk_loss.is_some()) else {
         return;
     };
-    let (height, quorum) = (find_height(world, id), world.history.compute_quorum());
+    let height = find_height(world, id);
+    let quorum = world.history.compute_quorum(world.history.get_batch_epoch(id.sender, height));
     let count_peers = |reply_flags: &[bool]| {
         let has_report = |&peer: &NodeId| {
             let reports = &process.received_reports;
@@ -101,15 +109,21 @@ pub(crate) fn check_shown(world: &mut World, machine: usize, id: MessageId) {
         if !world.history.to_shown_cursor(log).covers(id) {
             world.coverage.count("B11: message shown from memory");
             world.history.shown_from_memory[machine][0].raise_entry(id.sender, height);
+            if let Some(process) = &world.machines[machine].process {
+                let last_index = process.replica.durable_state().last_index();
+                world.history.shown_by_process[machine].push((last_index, id.sender, height));
+            }
             let own_count = usize::from(log.delivered[id.sender] >= height);
-            check_holders(world, id.sender, height, world.history.compute_quorum() + own_count);
+            check_holders(world, id.sender, height, |it, epoch| {
+                it.compute_quorum(epoch) + own_count
+            });
             return check_confirmed(world, machine, id);
         }
         world.history.shown_by_node[machine].raise_entry(id.sender, height);
         let is_early = !log.replayed_state.confirmed_cursor().covers(id);
         world.coverage.add_events("B10: message shown before its confirmation", is_early.into());
         if is_early {
-            check_holders(world, id.sender, height, world.history.compute_early_quorum());
+            check_holders(world, id.sender, height, History::compute_early_quorum);
         } else {
             check_confirmed(world, machine, id);
         }
@@ -122,12 +136,18 @@ pub(crate) fn check_confirmed(world: &mut World, machine: usize, id: MessageId) 
         let height = find_height(world, id);
         world.history.shown.raise_entry(id.sender, height);
         world.history.confirmed.raise_entry(id.sender, height);
-        check_holders(world, id.sender, height, world.history.compute_quorum());
+        check_holders(world, id.sender, height, History::compute_quorum);
     }
 }
 
 /// A node that has lost the delivery counts as a holder only until it has settled `chain`.
-fn check_holders(world: &World, chain: NodeId, height: Height, min_count: usize) {
+fn check_holders(
+    world: &World,
+    chain: NodeId,
+    height: Height,
+    compute_min_count: impl Fn(&History, u64) -> usize,
+) {
+    let min_count = compute_min_count(&world.history, world.history.get_batch_epoch(chain, height));
     let is_holder = |machine: &&Machine| {
         let mut unsettled = machine.log.replayed_state.list_unsettled_chains();
         if machine.disk_loss.is_some() || unsettled.any(|it| it == chain) {
@@ -145,11 +165,21 @@ fn check_holders(world: &World, chain: NodeId, height: Height, min_count: usize)
 
 /// The node has checked the records of its previous process, and starts the next one.
 pub(super) fn record_start(world: &mut World, machine: usize) {
+    let state = &world.machines[machine].log.replayed_state;
+    world.history.start_epochs[machine] = state.entered_committee().epoch();
+    world.history.shown_by_process[machine].clear();
     let [shown, shown_before_start] = &mut world.history.shown_from_memory[machine];
     let is_lost =
         shown != shown_before_start && !shown.is_within(&world.machines[machine].log.delivered);
     world.coverage.add_events("S8: start without a message shown from memory", is_lost.into());
     shown_before_start.clone_from(shown);
+}
+
+/// P4: the record `index` is a batch of the node, so it follows what was shown from memory before it.
+pub(super) fn record_own_batch(history: &mut History, machine: usize, index: LogIndex) {
+    for (_, chain, height) in history.shown_by_process[machine].extract_if(.., |it| it.0 < index) {
+        history.shown_from_memory[machine][1].raise_entry(chain, height);
+    }
 }
 
 /// The node has durably noted a disk loss.
@@ -174,7 +204,7 @@ pub(super) fn check_recovered(world: &World, machine: usize) {
 pub(super) fn check_settled(world: &World, machine: usize) {
     let log = &world.machines[machine].log;
     for (chain, height) in world.history.shown.entries() {
-        check_holders(world, chain, height, world.history.compute_early_quorum());
+        check_holders(world, chain, height, History::compute_early_quorum);
         let shown_height = world.history.shown_by_node[machine][chain];
         assert!(
             log.delivered[chain] >= shown_height
@@ -213,7 +243,7 @@ pub(super) fn check_showing(world: &World, machine: usize, id: MessageId) {
 /// P4: the node on `machine` has signed `header`, so that must follow all that the node has shown.
 pub(super) fn check_own_header(history: &History, machine: usize, header: &Header) {
     let mut shown = history.shown_by_node[machine].clone();
-    // S8. What this process has shown from memory may be later than `header`.
+    // S8, B11. What this process has shown from memory since may be later than `header`.
     let from_memory = history.shown_from_memory[machine][1].entries();
     from_memory.for_each(|(chain, height)| shown.raise_entry(chain, height));
     assert!(

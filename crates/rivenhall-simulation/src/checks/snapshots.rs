@@ -17,7 +17,7 @@ pub(super) fn check_skip(
 ) {
     let (node, &Delivery { chain, height, first_sequence, .. }) = (log.node(), skip);
     let (delivered, released) = (log.delivered[chain], history.released[node.index()][chain]);
-    let is_joiner = !history.committee.genesis().contains(node);
+    let is_joiner = history.is_joining(node);
     let is_rejoining =
         (history.has_requested_rejoin && history.abandoned_node == Some(node)) || is_joiner;
     history.has_skipped_unreleased |= height > released && !is_joiner;

@@ -1,6 +1,6 @@
 //! G2: compaction while a member is absent, its return, and the loss of shards.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -78,13 +78,13 @@ fn load_shards(cluster: &Cluster) -> Vec<Shard> {
     (0..3).flat_map(list_ids).filter_map(load_shard).collect()
 }
 
-/// The encoding of every batch that `node` has logged since its start.
-/// Omits the opening that follows each power loss (B12).
-fn collect_batches(node: &Node) -> BTreeSet<Vec<u8>> {
-    let records = node.groups.iter().flatten().map(|(_, record)| record);
-    let batches =
-        records.filter(|record| matches!(record, Record::Batch(it) if !it.header().is_opening()));
-    batches.map(|record| record.encode().to_frame().into()).collect()
+/// The encoding of every batch that `node` has logged since its start, and whether it is an opening.
+fn collect_batches(node: &Node) -> BTreeMap<Vec<u8>, bool> {
+    let describe_batch = |(_, record): &(_, Record)| match record {
+        Record::Batch(it) => Some((record.encode().to_frame().into(), it.header().is_opening())),
+        _ => None,
+    };
+    node.groups.iter().flatten().filter_map(describe_batch).collect()
 }
 
 fn restart_node(cluster: &mut Cluster, node: NodeId, file_system: MemoryFileSystem) {
@@ -188,7 +188,10 @@ fn assert_absent_node_catches_up(mut cluster: Cluster) {
     cluster.run_until_delivered();
 
     let returned = &cluster.nodes[ABSENT.index()];
-    assert!(collect_batches(returned) == expected);
+    // B12: an opening follows each power loss.
+    let mut actual = collect_batches(returned);
+    actual.retain(|frame, is_opening| !*is_opening || expected.contains_key(frame));
+    assert!(actual == expected);
     assert!(returned.replica.status_view().counters().get(Counter::RangeRebuilt) > 10);
     cluster.run_until(|cluster| {
         cluster.committee.node_ids().all(|node| list_shard_files(cluster, node).is_empty())
