@@ -55,6 +55,7 @@ An entry says what the problem was, which options were tried with what results, 
 | [regional-relays](decisions/regional-relays.md) | Subscriptions by rank, striping and the replacement of relays |
 | [lying-links](decisions/lying-links.md) | One repair covers all feeds of a path; what liars on links still cost |
 | [starved-beside-liars](decisions/starved-beside-liars.md) | Where the time went beside liars and loss on 64 machines; subscriptions that survive congestion |
+| [starved-acks](decisions/starved-acks.md) | Shorter waits at starved nodes gain nothing beside liars; the size of the code |
 | [late-chains](decisions/late-chains.md) | Leases and postponed delivery instead of earlier fetches |
 | [paths-and-parity](decisions/paths-and-parity.md) | One path across regions, with parity under loss; a second path is a setting |
 | [packet-loss](decisions/packet-loss.md) | Datagrams with parity, while links lose packets |

@@ -101,7 +101,7 @@ From the nodes' counters. It was no storm of takeovers, which was the first gues
 
 ### What to change next
 
-None of this is built. In order:
+In order. [Below](#after-steps-1-and-2) are the simulated results of the first two.
 
 1. **Stretch the ticks and rounds with the interval.** `TimingConfig` is fixed at the start, from the unstretched one. Timeouts must then follow the peers' interval, not the node's own.
 2. **Announce acks to fewer peers.** The rotating link visits `n/64` peers a round with all versions. One peer a round, or only while an ack is overdue, removes most cold connections.
@@ -109,3 +109,46 @@ None of this is built. In order:
 4. **Scale the thresholds of C1 with the interval in force,** and let a node take over a disconnected sibling once it is itself within that lag.
 
 `scale_collapse` has no siblings and no clients, and charges 100 µs a write. Give it both, and the measured costs above, so that it shows this collapse first.
+
+## After steps 1 and 2
+
+Everything here is simulated with `scale_collapse`. Cells are the p99 in ms at the 90th percentile node, unless they say otherwise.
+
+Above 64 nodes, ticks, rounds and timeouts follow three quarters of the interval in force at most nodes, and the rotating link visits one peer a round.
+`--nodes 128 --rate 1500 --cores 0.35 --spread 0.3 --seconds 14 --drain-seconds 3` saturates the median machine. These are means from the third second on.
+
+| Variant | Seeds 1; 2; 3 | Last node | Writes a second | Bytes across regions per payload byte |
+|---|---|---|---|---|
+| Before | 1,226; 1,090; 1,219 | 1,697 | 883 | 46 |
+| One peer a round | 1,140 | 1,735 | 876 | 46 |
+| **And the stretched periods** | **891; 890; 894** | 973 | 806 | 37 |
+
+The writes fall by only 9%, so this does not show that the 8,000 segments a second of real machines are gone.
+At first the periods stretched at every size. That took `region_of_congested_nodes_bypasses_liars` (16 nodes) from 1,040 to 1,159 ms, so smaller committees keep theirs.
+The comparison at 400 nodes with the default intervals ran out of 12 GB of memory on both sides.
+
+### 1,000 replicas
+
+`--nodes 1000 --rate 5000 --skew 0.5 --cores 1 --silent-count 333 --fault-start 4` at 9b12e291, once. **It ran out of 60 GB after 3 s of load, before the kills.** It had 25 GB at the start,
+gained 14 to 17 GB per second of the full load, and took 2 to 3 minutes per simulated second on 8 threads.
+
+The messages of the first second had a p99 of 2.1 s, against a goal of 1.5 s. From then on the median machine used its whole core, at the default intervals of 600 ms, and lagged by 1.6 and
+2.1 s. It received as many bytes of acks as of batches, and 56 to 62 times the payload crossed regions. Three seconds do not show whether it would have drained.
+
+In its place, `--nodes 256 --rate 1280 --skew 0.5 --interval-ms 600 --cores 0.25 --silent-count 85 --fault-start 6 --seconds 22 --drain-seconds 4` has the same intervals and load per node,
+but two hops in a region instead of four. It had 1.8 to 2.1 s before the fault, 4.3 s at its onset, and 2.2 to 2.5 s from 5 s after it on, and drained.
+
+### Faults at 64 nodes
+
+One run per row at 9b12e291, with `--nodes 64 --skew 1` and 50,000 messages a second. Faults other than loss start after 2 s. All drained.
+
+| Case | Goal | Worst second | Last second | Bytes across regions, last second |
+|---|---|---|---|---|
+| No fault | 450 | 375 | 374 | 7.7 |
+| One node paused for 5 s: `--slow-count 1 --slow-cores 0 --fault-seconds 5` | Within 10% | 398 | 360 | 7.8 |
+| 1% loss | 700 | 378 | 362 | 18.8 |
+| 21 dropping liars, 0.1% loss | 1,000 | 939 | 392 | 19.5 |
+| 21 liars that ack nothing, 0.1% loss | 1,000 | **1,289** | 520 | 16.4 |
+| 13 dropping liars, 0.05% loss, a region paused for 5 s: the last of the other nodes | 1,500 | 915 | 648 | 16.8 |
+
+The paused node had its usual latency for the messages of the third second after its return, and the paused region for those of the seventh.
