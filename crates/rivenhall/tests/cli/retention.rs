@@ -203,8 +203,7 @@ async fn full_node_shows_a_consumer_whose_cursor_is_ahead_what_it_must_commit() 
     }
 }
 
-#[tokio::test]
-async fn share_refusal_names_the_peers_if_only_they_hold_the_data() {
+async fn start_cluster_with_absent_node() -> Cluster {
     let workspace = Workspace::generate_with_small_ranges();
     for node in 0..4 {
         let name = format!("node-{node}/node.toml");
@@ -213,6 +212,12 @@ async fn share_refusal_names_the_peers_if_only_they_hold_the_data() {
     }
     let cluster = Cluster::start_in(workspace).await;
     cluster.kill_node(3).await;
+    cluster
+}
+
+#[tokio::test]
+async fn share_refusal_names_the_peers_if_only_they_hold_the_data() {
+    let cluster = start_cluster_with_absent_node().await;
     cluster.run(&format!("retention abandon {PROFILE} --node 3")).await.expect_success();
     cluster.write_file("input", vec![b'x'; 1_000_000]);
     wait_until(async || {
@@ -247,14 +252,7 @@ async fn wait_for_only_condition(workspace: &Workspace, text: &str) -> Value {
 
 #[tokio::test]
 async fn dashboard_has_one_entry_for_an_absent_holder_and_asks_the_other_firms_to_abandon_it() {
-    let workspace = Workspace::generate_with_small_ranges();
-    for node in 0..4 {
-        let name = format!("node-{node}/node.toml");
-        workspace.write_file(&name, workspace.read_file(&name).replace("20GiB", "32MiB"));
-        workspace.enable_discarding(node);
-    }
-    let cluster = Cluster::start_in(workspace).await;
-    cluster.kill_node(3).await;
+    let cluster = start_cluster_with_absent_node().await;
     cluster.write_file("input", ("x".repeat(200_000) + "\n").repeat(160));
     let mut publisher = cluster.spawn_publisher("node-0", "--timeout 1h --lines input");
     let condition = wait_for_only_condition(&cluster, "publishing has stopped").await;
