@@ -122,3 +122,6 @@ A third model, which had written none of those changes, restored each test and r
 The first form of the narrower `awaits_seal` exempted only a liar that announces again, and failed 1 of 3,600 seeds. There a liar showed its opening only to its sibling, which dropped the batch
 that all other nodes had acked. The sibling's takeover forgot that opening after each stall, but fetched from the liar first and so got it again. That stops only the liar's firm, until the seal (O4).
 Ignoring a lower opening during one's own attempt might end it; that was not tried.
+
+The final checks passed the 1,000 seeds of the test command and the regressions. Of 2,500 fresh seeds one failed, in [an unchanged check](../bugs/added_chain_lowers_firm_expiry.md).
+The narrower exemption for forks was not shown to detect more: "O7 fork starts no takeover" passes 500 seeds with either form.
