@@ -130,6 +130,7 @@ An entry says what the problem was, which options were tried with what results, 
 | [whole-batches](decisions/whole-batches.md) | Stored bytes inside the same RPC; cleartext on a Unix socket after the handshake |
 | [lookups](decisions/lookups.md) | Headers behind a flag, the node's own delivery times, and sorted pages in each index file |
 | [reconciliation-digest](decisions/reconciliation-digest.md) | An end cursor in the subscription, and LtHash in the client |
+| [java-client](decisions/java-client.md) | JNI with numbered handles, and publishes in batches |
 | [python-client](decisions/python-client.md) | Python polls the Rust futures |
 | [ledger-example](decisions/ledger-example.md) | References through `requires`, and every content applies |
 
