@@ -72,6 +72,9 @@ pub struct ScaleRun {
     /// Fixes the batch and ack intervals
     #[arg(long)]
     pub interval_ms: Option<u64>,
+    /// A publisher polls its node's status while a receipt is 500 ms late, which makes the node probe its peers
+    #[arg(long)]
+    pub polling_clients: bool,
     /// Between regions
     #[arg(long, default_value_t = 60_000)]
     pub packet_bytes: usize,

@@ -14,6 +14,7 @@ use crate::random::Random;
 const SYNC_US: u64 = 2000;
 const MAINTENANCE_US: u64 = 50_000;
 const RETRY_DELAY_US: u64 = 200_000;
+const POLLING_DELAY_MS: u32 = 500;
 const INPUT_QUEUE_LENGTH: usize = 1024;
 const MAX_GROUP_LENGTH: usize = 256;
 const MAX_QUEUED_MESSAGE_COUNT: u64 = 4000;
@@ -260,6 +261,12 @@ impl Node {
             self.handle_frames(now_us, world);
         }
         self.submit_messages(now_us, world);
+        let oldest_ms = self.publisher.times_ms.get(self.confirmed_sequences[self.index] as usize);
+        if world.run.polling_clients
+            && oldest_ms.is_some_and(|&time_ms| time_ms + POLLING_DELAY_MS < (now_us / 1000) as u32)
+        {
+            self.replica.request_probe();
+        }
         let now_us = self.now_us as u64;
         let now = Duration::from_micros(now_us);
         self.replica.handle_wall_clock(now, 1_800_000_000_000 + now_us / 1000);

@@ -15,6 +15,8 @@ pub struct ScaleSample {
     pub p99_ms: [u32; 4],
     /// The age of the oldest unconfirmed message at its end, at the median and at the slowest node.
     pub lag_ms: [u32; 2],
+    /// The nodes that are not current (C1) at its end, and so would take no sibling over.
+    pub stale_count: usize,
     /// These two are at the median and at the busiest node.
     pub core_counts: [f64; 2],
     pub sent_megabytes: [f64; 2],
@@ -134,6 +136,9 @@ impl Recorder {
         let usages = nodes.iter().map(|node| &node.usage);
         ScaleSample {
             p99_ms: [0; 4],
+            stale_count: (nodes.iter())
+                .filter(|node| node.replica.status_view().get_freshness().staleness.is_some())
+                .count(),
             parity_ratio: usages.clone().map(|it| it.parity_bytes as f64 / offered_bytes).sum(),
             lag_ms: find_median_and_maximum(nodes.iter().map(compute_lag_ms)),
             core_counts: find_median_and_maximum(usages.clone().map(|it| it.cpu_us / 1e6)),
@@ -195,7 +200,7 @@ impl fmt::Display for ScaleReport {
         writeln!(
             formatter,
             "second | p99 ms: last, last healthy, median, 90th percentile node | lag ms, cores, MB/s sent: median, \
-             maximum | writes | real engine cores | requests: announced batches, acks, claimed batches, certificates, feeds | across regions \
+             maximum | writes | stale nodes | real engine cores | requests: announced batches, acks, claimed batches, certificates, feeds | across regions \
              per offered byte: all, batches | received per offered byte: {kinds}"
         )?;
         for (second, sample) in self.samples.iter().enumerate() {
@@ -206,9 +211,10 @@ impl fmt::Display for ScaleReport {
                 [sample.remote_ratios.iter().sum::<f64>() + sample.parity_ratio, batch_ratio];
             writeln!(
                 formatter,
-                "{second:2} {p99_ms:5?} {lag_ms:5?} {core_counts:.2?} {sent_megabytes:3.0?} {:4.0} \
+                "{second:2} {p99_ms:5?} {lag_ms:5?} {core_counts:.2?} {sent_megabytes:3.0?} {:4.0} {:3} \
                  {:.2} {:4.0?} {remote_ratios:4.1?} {:.2?}",
                 sample.write_count,
+                sample.stale_count,
                 sample.engine_core_count,
                 sample.event_counts,
                 sample.received_ratios
