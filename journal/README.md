@@ -53,6 +53,7 @@ An entry says what the problem was, which options were tried with what results, 
 |---|---|
 | [dissemination](decisions/dissemination.md) | Pushes along fixed paths under a credit, and pulls: compared with the relays, and why its first version did not drain |
 | [regional-relays](decisions/regional-relays.md) | Subscriptions by rank, striping and the replacement of relays |
+| [stalled-exits](decisions/stalled-exits.md) | An exit reports each batch to its signer, which repeats an overdue one at the next exit |
 | [lying-links](decisions/lying-links.md) | One repair covers all feeds of a path; what liars on links still cost |
 | [starved-beside-liars](decisions/starved-beside-liars.md) | Where the time went beside liars and loss on 64 machines; subscriptions that survive congestion |
 | [starved-acks](decisions/starved-acks.md) | Shorter waits at starved nodes gain nothing beside liars; the size of the code |

@@ -80,4 +80,28 @@ With the large window and B12, 10 s at 100,000/s still gave a p99 of 12.8 s at e
 
 That the slowest messages are those of node 0 is inferred from the rates; the report has no latency by sender. So the earlier arithmetic about the window explained at most a part of the 14 s.
 
-Not built: ignoring a node's lag above 3 s in the flood limit, as for a subscriber; and not counting a firm as flooding while it drains what the total limit has held back.
+Not built then: ignoring a node's lag above 3 s in the flood limit, as for a subscriber; and not counting a firm as flooding while it drains what the total limit has held back.
+
+## Draining the backlog of a burst
+
+The same run by sender confirmed that only node 0 was late. It was offered 21,000/s, and got 12,000/s for 4 s and 0 to 9,000/s for the next 9 s, while the other senders kept up at a latency of 1.2 to 2.3 s. That fits the base window at first,
+and then refusals. Afterwards it drained at 16,000 to 17,000/s for 9 s, and at 19,000 to 24,000/s later.
+
+| Option | Result |
+|---|---|
+| No flood limit | Rejected by [its measurements](overload.md): a flood then leaves the slowest machines 10 s behind. |
+| Ignoring a lag above 3 s | Rejected by reasoning. A flood that has pushed a node that far would be free. |
+| **A firm may drain what an overload has held back** | Built. That is what it would have sent had it grown like the others, counted only above the guaranteed rate, and it decays within a minute. |
+| **In a common overload, a window in proportion to the usual share** | Built, from 4 times the mean rate on. Node 0 keeps about 3.5 base windows at 64 nodes, and one at 16, where a larger one did harm. |
+| Dividing the total limit by the usual shares | Dropped. It did nothing at 64 nodes, and ended one drain at 16 nodes about 2 s earlier. But a firm that grows slowly could then slow the light ones. |
+
+`scale_collapse --nodes 64 --skew 1.0 --hot-share 0.11 --cores 2.1 --burst-factor 2 --fault-seconds 6`, one seed each. Cells are the median node's p99 in ms: of the run, and of the seventh second after the burst.
+
+| Machines | Before | With the drain | With both |
+|---|---|---|---|
+| `--spread 0.35 --fault-start 2 --seconds 16` | 3,910; 1,100 | 3,493; 706 | 3,189; 543 |
+| `--spread 0.45 --fault-start 1.5 --seconds 18 --seed 2` | 5,416; 3,020 | 5,031; 2,448 | 3,816; 1,257 |
+
+The first row's last cell had the whole window; in the second row that gave the same figures as the built rule. `overload_latency --slow-cores 1.8 --warmup-seconds 4 --seconds 8` went from 3,900 to 2,914 ms with the drain, and with 1.3 cores from 5,943 to 5,823.
+
+**The goal of 5 s is probably still missed.** The machines of set 6 carried 76,000 to 90,000/s, so 10 s at 100,000/s leave about 200,000 messages, which need 5 to 8 s beside the usual load.

@@ -49,7 +49,7 @@ It had O1 to O3 without snapshots, one namespace per firm, and 15 failing protoc
 - Each mutant of O1 to O9 fails a protocol test.
 - 26 earlier reproductions of bugs with producers, recoveries and stops pass, and so do the scripts of the six closed known issues. One needed a change:
   the consumer of `returning_node_waits_for_waiting_consumer` is now shown the late message, so its output must be read before it commits.
-- No firm has had a million names on real processes. The quota's tests use 2 to 10.
+- The quota's tests use 2 to 10 names. A million were [tried once](../measurements/checks-of-tokens.md#a-million-names-for-one-firm).
 - `scenarios/local-publishers.toml` ran only on a machine with a load average of 150, where it did not drain. How many takeovers an overload causes is unknown.
 
 ## Open

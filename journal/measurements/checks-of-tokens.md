@@ -26,6 +26,43 @@ in time and did not strictly alternate, so differences below about 20% mean noth
 - **A pause or a cut costs 0.8 to 2.7 s more than a kill.** That is probably the client's detection, since the takeover is the same. It was not traced.
 - Before a stopping node transferred its tokens (dab7287), the rolling restart took 2,139 (2,413) in one run.
 
+## The same after faster detection
+
+Two changes came later. The 500 ms of silence before a takeover now count from the first delivery that the sibling has not acked, instead of from the request for its token. And a producer
+leaves a lagging node once its whole cursor is unchanged for one probe, instead of its own chain for two.
+
+The same script ran three times, with both builds side by side on three cores each, at a load average of 50 to 100. Cells are the medians in ms. The newer build had the `simulation` profile.
+
+| Case | de926719 | aee91912 | Goal |
+|---|---|---|---|
+| Sporadic named producer | 362; 398; 344 | 373; 413; 367 | As unnamed: met |
+| Sporadic unnamed producer | 371; 403; 351 | 370; 420; 361 | |
+| Planned move, with the command's start | 721; 1,178; 1,018 | 758; 1,200; 975 | 1,000: met in two runs |
+| Killed node | 1,584; 1,854; 1,443 | 1,561; 1,714; 1,460 | 2,000: met; the worst sample was 2,260 |
+| Paused node | 2,430; 2,523; 2,481 | 2,293; 2,342; 2,321 | 2,000: missed |
+| Node cut off from its peers | 3,197; 2,970; 2,956 | 2,623; 1,991; 2,542 | 2,000: missed in two runs |
+| Node that can only receive | 4,352; 4,037; 4,165 | 3,436; 3,115; 3,168 | 2,000: missed |
+| Rolling restart | 1,161; 719; 808 | 1,089; 726; 856 | 800: met in one run |
+
+What stands in the way, by the constants and not by a trace:
+
+- **A move or a restart** is two certifications in a row, of 350 to 420 ms each. The rest followed the machine's load on both builds.
+- **A pause** takes the client 1 s to detect, and the takeover and the message take over 1 s more. I had expected to gain 500 ms and gained 160. Probing after 250 ms would still miss the goal, and
+  would make a node probe all its peers for every sporadic publish.
+- **A cut** shows only as a lag of 1.25 s, which a busy healthy node must not reach. A node that can still receive keeps delivering other chains, so it needs three probes, as a starved one does.
+
+## A million names for one firm
+
+`lookup_latency fill PROFILE firm-0 1000000 1` at 9b12e291, with `name_quotas = { firm-0 = 1000000 }`: 4 nodes of 2 firms in one region, on 6 cores at a load average of 65. One run.
+
+| Step | Result |
+|---|---|
+| A million named producers, one message each | 81 s. Nodes peaked at 467 to 539 MiB, and one stored 230 MiB. |
+| One more name | A final `LIMIT_REACHED` that names the limit, after 0.1 s |
+| A producer moves to the sibling | 0.17 s, with the command's start |
+| The owner of all others is killed, and one continues | 0.74 s |
+| That node restarts, until it answers a retry | 12.5 s, of which about 12 s passed while it opened its log; not profiled |
+
 ## Two messages under one number
 
 In `race_numbers.py`, each node of two firms runs two instances of the same producers, with unique lines, and keeps creating new names that its siblings also try. For 45 s, nodes are

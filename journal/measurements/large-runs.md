@@ -101,7 +101,7 @@ From the nodes' counters. It was no storm of takeovers, which was the first gues
 
 ### What to change next
 
-In order. [Below](#after-steps-1-and-2) are the simulated results of the first two.
+In order. [Below](#after-steps-1-and-2) are the simulated results of the first two. The [bug's entry](../bugs/saturated_committee_stalls.md) has those of the others.
 
 1. **Stretch the ticks and rounds with the interval.** `TimingConfig` is fixed at the start, from the unstretched one. Timeouts must then follow the peers' interval, not the node's own.
 2. **Announce acks to fewer peers.** The rotating link visits `n/64` peers a round with all versions. One peer a round, or only while an ack is overdue, removes most cold connections.

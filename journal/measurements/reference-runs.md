@@ -201,6 +201,7 @@ The burst's load was complete 1.6 s after its end, which was 20 s after the burs
 ### What stood in the way after set 6
 
 1. **Messages that wait before their batch.** They add up to 250 ms to everyone's p99. They also fit the burst's 9 s after the receipts' median has recovered.
+   (That was wrong: they waited for [a stalled exit](../decisions/stalled-exits.md), and after the burst for [the flood limit](../decisions/sender-window.md).)
 2. **A starved machine.** The node's [cost](../decisions/catch-up-cost.md) has hardly fallen, so a machine that loses 2.4 cores for long would still fall behind, as in set 5.
    Beside 21 liars every quorum needs it.
 3. **Disks that stall for over 2.5 s,** which is what B11's 256 MiB cover at this load.
