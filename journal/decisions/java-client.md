@@ -21,7 +21,7 @@ Only the last option of each table was built. The others were rejected by reason
 | **The Java thread runs the future, and checks for an interrupt every 20 ms** | An interrupt takes that long. Look-ups block, as in Kafka's consumer |
 
 The release profile aborts at a panic, which would end the JVM. Unwinding in all binaries would change the node for the sake of a client. So the
-library has the profile `java`, and does not compile with `panic = "abort"`. The tests use the debug build, which links in 6 s from the Rust tests'
+library has the profile `java`, and refuses to connect if it is built with `panic = "abort"`. The tests use the debug build, which links in 6 s from the Rust tests'
 dependencies; the `java` profile took 104 s on a busy machine. The suite passed once with the `java` profile too.
 
 A `Certificate` first held a handle that a `Cleaner` was to release. The garbage collector does not see native memory, so it now holds JSON.

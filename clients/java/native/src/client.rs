@@ -6,12 +6,18 @@ use rivenhall_api::decode_cursor;
 use rivenhall_client::{Client, Cursor, MessageKey, NodeId, NodeTime};
 
 use crate::call::{Call, Response, decode_request};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::handles::{Resource, create_handle};
 use crate::message::encode_messages;
 use crate::values::{convert_responses, encode_cursor};
 
 pub(crate) fn connect(call: &mut Call, request: Vec<u8>) -> Result<Response> {
+    // Not a compile error, which would fail `cargo build --release --workspace`.
+    if cfg!(panic = "abort") {
+        let cause =
+            "a panic in this native library would abort the JVM; build it with --profile java";
+        return Err(Error::Internal(cause.into()));
+    }
     let profile_path: &str = decode_request(&request)?;
     let client = call.wait_for(&Resource::new(()), Client::connect(profile_path))??;
     let firm = client.firm().to_owned();

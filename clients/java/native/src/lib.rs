@@ -3,9 +3,6 @@
 //! Each one takes a handle and a request, and returns a `Result`; both are in the postcard format.
 //! A method that waits blocks its Java thread, and no Rust thread ever calls Java.
 
-#[cfg(panic = "abort")]
-compile_error!("a panic would abort the JVM; build this crate with `--profile java`");
-
 mod call;
 mod certificate;
 mod client;
