@@ -2,7 +2,8 @@
 
 use crate::config::{Config, Mutation, Showing};
 use crate::node::{
-    self, ANNOUNCEMENT, EarlierTakeover, Knowledge, KnowledgeSet, LOSS_BITS, Node, Phase,
+    self, ANNOUNCEMENT, EarlierTakeover, IncarnationView, IncarnationViewSet, LOSS_BITS, Node,
+    Phase,
 };
 use crate::{Adoption, State, Tip};
 
@@ -14,9 +15,9 @@ impl Config {
             return;
         }
         // Only a recovering node learns the sender's announcement from the acks that it uses.
-        let reply_validity = self.compute_validity(index, node.knowledge);
-        let valid = self.compute_validity(index, node.knowledge & LOSS_BITS);
-        let is_superseded = node.knowledge & ANNOUNCEMENT != 0;
+        let reply_validity = self.compute_validity(index, node.incarnation_view);
+        let valid = self.compute_validity(index, node.incarnation_view & LOSS_BITS);
+        let is_superseded = node.incarnation_view & ANNOUNCEMENT != 0;
         let has_every_vote =
             !node.has_changed_branch || self.has_mutation(Mutation::ReportAfterBranchChange);
         let is_forked = node.has_evidence
@@ -31,13 +32,13 @@ impl Config {
         let is_counted =
             self.is_eligible(&node) || self.has_mutation(Mutation::IneligiblePeerReport);
         let ignores_b8 = self.has_mutation(Mutation::SupersededReport);
-        let early_validity = if ignores_b8 { KnowledgeSet::ALL } else { valid };
+        let early_validity = if ignores_b8 { IncarnationViewSet::ALL } else { valid };
         node.eligible_reports.insert_if(node.is_holder && is_counted, early_validity);
         let denial_validity = match self.has_mutation(Mutation::UnequalIncarnations) {
             true => valid,
-            false => KnowledgeSet::from_member(node.knowledge & LOSS_BITS),
+            false => IncarnationViewSet::from_member(node.incarnation_view & LOSS_BITS),
         };
-        for loss in (0..loss_count).filter(|&loss| node.knowledge >> loss & 1 == 1) {
+        for loss in (0..loss_count).filter(|&loss| node.incarnation_view >> loss & 1 == 1) {
             if self.loss_nodes[loss] != index {
                 for adoption in Adoption::ALL {
                     let is_permitted = node.permits_adoption(adoption, is_forked);
@@ -60,12 +61,12 @@ impl Config {
     /// B10: whether the present ack of `node` is eligible for X.
     pub(crate) fn is_eligible(&self, node: &Node) -> bool {
         !node.has_evidence
-            && (node.knowledge & ANNOUNCEMENT == 0
+            && (node.incarnation_view & ANNOUNCEMENT == 0
                 || self.has_mutation(Mutation::VoterIncarnationInEligibility))
     }
 
     pub(crate) fn update_certificates(&self, state: &mut State) {
-        let has_quorum = |get_acks: fn(&Node) -> KnowledgeSet| {
+        let has_quorum = |get_acks: fn(&Node) -> IncarnationViewSet| {
             let signer_count = state.nodes.iter().filter(|it| !get_acks(it).is_empty()).count();
             signer_count + self.liar_count >= self.get_quorum()
                 && self.count_acks(state, None, get_acks) >= self.get_quorum()
@@ -118,44 +119,52 @@ impl Config {
         &self,
         state: &State,
         counter: Option<usize>,
-        get_acks: impl Fn(&Node) -> KnowledgeSet,
+        get_acks: impl Fn(&Node) -> IncarnationViewSet,
     ) -> usize {
-        let min_knowledge = counter.map_or(0, |index| state.nodes[index].knowledge);
-        let count_valid_acks = |knowledge| {
+        let min_incarnation_view = counter.map_or(0, |index| state.nodes[index].incarnation_view);
+        let count_valid_acks = |incarnation_view| {
             let is_valid = |&(index, node): &(usize, &Node)| {
-                Some(index) == counter || get_acks(node).contains(knowledge)
+                Some(index) == counter || get_acks(node).contains(incarnation_view)
             };
             state.nodes.iter().enumerate().filter(is_valid).count()
         };
-        let counts = self.list_knowledge(state, min_knowledge).map(count_valid_acks);
+        let counts = self.list_incarnation_view(state, min_incarnation_view).map(count_valid_acks);
         counts.max().unwrap_or(0) + self.liar_count
     }
 
-    /// Every set of existing announcements that includes `min_knowledge`.
-    pub(crate) fn list_knowledge(
+    /// Every set of existing announcements that includes `min_incarnation_view`.
+    pub(crate) fn list_incarnation_view(
         &self,
         state: &State,
-        min_knowledge: Knowledge,
-    ) -> impl Iterator<Item = Knowledge> + use<> {
+        min_incarnation_view: IncarnationView,
+    ) -> impl Iterator<Item = IncarnationView> + use<> {
         let existing =
             ((1 << state.loss_count) - 1) | (ANNOUNCEMENT * u8::from(self.has_announcement));
-        (min_knowledge..=existing)
-            .filter(move |it| it & min_knowledge == min_knowledge && it & !existing == 0)
+        (min_incarnation_view..=existing).filter(move |it| {
+            it & min_incarnation_view == min_incarnation_view && it & !existing == 0
+        })
     }
 
-    /// B8: the knowledge under which an ack of node `index` that names `knowledge` counts.
-    pub(crate) fn compute_validity(&self, index: usize, knowledge: Knowledge) -> KnowledgeSet {
-        let later_losses = self.get_loss_bits(index) & !knowledge;
-        KnowledgeSet::from_predicate(|it| it & knowledge == knowledge && it & later_losses == 0)
+    /// B8: the incarnation view under which an ack of node `index` that names `incarnation_view`
+    /// counts.
+    pub(crate) fn compute_validity(
+        &self,
+        index: usize,
+        incarnation_view: IncarnationView,
+    ) -> IncarnationViewSet {
+        let later_losses = self.get_loss_bits(index) & !incarnation_view;
+        IncarnationViewSet::from_predicate(|it| {
+            it & incarnation_view == incarnation_view && it & later_losses == 0
+        })
     }
 
-    pub(crate) fn get_loss_bits(&self, index: usize) -> Knowledge {
+    pub(crate) fn get_loss_bits(&self, index: usize) -> IncarnationView {
         let losses = self.loss_nodes.iter().enumerate().filter(|(_, it)| **it == index);
         losses.map(|(loss, _)| 1 << loss).sum()
     }
 
     /// An incarnation also supersedes the earlier ones of its node.
-    pub(crate) fn get_incarnation_bits(&self, loss: usize) -> Knowledge {
+    pub(crate) fn get_incarnation_bits(&self, loss: usize) -> IncarnationView {
         self.get_loss_bits(self.loss_nodes[loss]) & ((2 << loss) - 1)
     }
 

@@ -23,7 +23,7 @@ use stateright::{Model, Property};
 
 use crate::config::Config;
 pub use crate::node::{Adoption, Tip};
-use crate::node::{Knowledge, Node, Phase};
+use crate::node::{IncarnationView, Node, Phase};
 pub use crate::properties::{P1, P2, P4, P6};
 pub use crate::search::{Outcome, Search, list_searches};
 
@@ -60,8 +60,8 @@ pub enum Action {
     RecordRecovery(usize, usize),
     /// The next entry of `Config::loss_nodes` loses its disk and announces an incarnation.
     LoseDisk,
-    /// S4: the node ends its recovery with q replies that are valid under this knowledge.
-    CompleteRecovery(usize, Adoption, Knowledge),
+    /// S4: the node ends its recovery with q replies that are valid under this incarnation view.
+    CompleteRecovery(usize, Adoption, IncarnationView),
     /// The node starts from its initial disk without a recovery, which makes it faulty. Only
     /// scripted tests use this action.
     RollBackDisk(usize),

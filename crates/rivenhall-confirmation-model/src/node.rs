@@ -1,29 +1,29 @@
 //! One honest node: its disk, and the acks that it has signed on any disk.
 
 pub(crate) const MAX_LOSS_COUNT: usize = 3;
-pub(crate) const LOSS_BITS: Knowledge = (1 << MAX_LOSS_COUNT) - 1;
-pub(crate) const ANNOUNCEMENT: Knowledge = 1 << MAX_LOSS_COUNT;
+pub(crate) const LOSS_BITS: IncarnationView = (1 << MAX_LOSS_COUNT) - 1;
+pub(crate) const ANNOUNCEMENT: IncarnationView = 1 << MAX_LOSS_COUNT;
 
 /// The announcements that an ack names: one bit per disk loss, and [`ANNOUNCEMENT`] for the writer's.
-pub(crate) type Knowledge = u8;
+pub(crate) type IncarnationView = u8;
 
-/// The values of [`Knowledge`] under which a node has signed a usable ack of one kind.
+/// The values of [`IncarnationView`] under which a node has signed a usable ack of one kind.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct KnowledgeSet(u16);
+pub(crate) struct IncarnationViewSet(u16);
 
-impl KnowledgeSet {
+impl IncarnationViewSet {
     pub(crate) const ALL: Self = Self(u16::MAX);
 
-    pub(crate) fn from_member(knowledge: Knowledge) -> Self {
-        Self(1 << knowledge)
+    pub(crate) fn from_member(incarnation_view: IncarnationView) -> Self {
+        Self(1 << incarnation_view)
     }
 
-    pub(crate) fn from_predicate(is_member: impl Fn(Knowledge) -> bool) -> Self {
+    pub(crate) fn from_predicate(is_member: impl Fn(IncarnationView) -> bool) -> Self {
         Self((0..16).filter(|&it| is_member(it)).map(|it| 1 << it).sum())
     }
 
-    pub(crate) fn contains(self, knowledge: Knowledge) -> bool {
-        self.0 >> knowledge & 1 == 1
+    pub(crate) fn contains(self, incarnation_view: IncarnationView) -> bool {
+        self.0 >> incarnation_view & 1 == 1
     }
 
     pub(crate) fn is_empty(self) -> bool {
@@ -89,7 +89,7 @@ pub(crate) enum EarlierTakeover {
 pub(crate) struct Node {
     pub(crate) phase: Phase,
     pub(crate) tip: Tip,
-    pub(crate) knowledge: Knowledge,
+    pub(crate) incarnation_view: IncarnationView,
     pub(crate) has_evidence: bool,
     /// O7: whether the evidence is from the last recovery, so that the tip may omit a vote.
     pub(crate) has_adopted_evidence: bool,
@@ -114,28 +114,28 @@ pub(crate) struct Node {
     pub(crate) has_shown: bool,
     /// S8: whether a reply to the starting node lacks X.
     pub(crate) has_replied_without_x: bool,
-    pub(crate) x_votes: KnowledgeSet,
-    pub(crate) y_votes: KnowledgeSet,
-    pub(crate) opening_votes: KnowledgeSet,
+    pub(crate) x_votes: IncarnationViewSet,
+    pub(crate) y_votes: IncarnationViewSet,
+    pub(crate) opening_votes: IncarnationViewSet,
     /// Acks that the opening may carry.
-    pub(crate) opening_reports: KnowledgeSet,
+    pub(crate) opening_reports: IncarnationViewSet,
     /// B9: acks that report the delivery of X.
-    pub(crate) reports: KnowledgeSet,
+    pub(crate) reports: IncarnationViewSet,
     /// B10: those of them that name neither a fork nor the announcement.
-    pub(crate) eligible_reports: KnowledgeSet,
+    pub(crate) eligible_reports: IncarnationViewSet,
     /// S4: by disk loss and [`Adoption`], the replies that permit that adoption.
-    pub(crate) replies: [[KnowledgeSet; 6]; MAX_LOSS_COUNT],
+    pub(crate) replies: [[IncarnationViewSet; 6]; MAX_LOSS_COUNT],
     /// S4: by disk loss, the replies that do not report the delivery of the earlier takeover.
-    pub(crate) replies_before_takeover: [KnowledgeSet; MAX_LOSS_COUNT],
+    pub(crate) replies_before_takeover: [IncarnationViewSet; MAX_LOSS_COUNT],
     /// B9: by disk loss, the replies that report the delivery of X.
-    pub(crate) reporting_replies: [KnowledgeSet; MAX_LOSS_COUNT],
-    /// S7: by disk loss, the exact knowledge of each reply that does not report X.
-    pub(crate) denials: [KnowledgeSet; MAX_LOSS_COUNT],
+    pub(crate) reporting_replies: [IncarnationViewSet; MAX_LOSS_COUNT],
+    /// S7: by disk loss, the exact incarnation view of each reply that does not report X.
+    pub(crate) denials: [IncarnationViewSet; MAX_LOSS_COUNT],
 }
 
 impl Node {
     pub(crate) fn erase_disk(&mut self) {
-        (self.phase, self.tip, self.knowledge) = (Phase::Settled, Tip::Empty, 0);
+        (self.phase, self.tip, self.incarnation_view) = (Phase::Settled, Tip::Empty, 0);
         (self.has_evidence, self.has_adopted_evidence) = (false, false);
         (self.is_holder, self.has_changed_branch) = (false, false);
         self.earlier_takeover = EarlierTakeover::Unknown;
@@ -166,8 +166,8 @@ impl Node {
         }
     }
 
-    pub(crate) fn adopt_replies(&mut self, adoption: Adoption, knowledge: Knowledge) {
-        (self.phase, self.knowledge) = (Phase::Unsettled(adoption), knowledge);
+    pub(crate) fn adopt_replies(&mut self, adoption: Adoption, incarnation_view: IncarnationView) {
+        (self.phase, self.incarnation_view) = (Phase::Unsettled(adoption), incarnation_view);
         self.has_evidence = adoption == Adoption::Evidence;
         self.has_adopted_evidence = self.has_evidence;
         self.tip = match adoption {

@@ -15,7 +15,7 @@ impl Config {
                 |mutation| self.showing != Showing::Early || self.has_mutation(mutation);
             let is_settled_by_old_rule = (node.has_evidence
                 && uses_old_rule(Mutation::SettlingAtEvidence))
-                || (node.knowledge & ANNOUNCEMENT != 0
+                || (node.incarnation_view & ANNOUNCEMENT != 0
                     && adoption != Adoption::Evidence
                     && adoption != Adoption::Opening
                     && uses_old_rule(Mutation::SettlingAtAnnouncement));
@@ -55,13 +55,16 @@ impl Config {
         let has_exemption = self.has_mutation(Mutation::OneMissingPeer)
             || (self.has_mutation(Mutation::ExemptingChainNode) && state.nodes[index].has_evidence);
         let min_count = peer_count - usize::from(has_exemption);
-        self.list_knowledge(state, state.nodes[index].knowledge).any(|knowledge| {
-            let has_denial = |it: &&Node| match self.has_mutation(Mutation::UnequalIncarnations) {
-                true => it.denials[loss].contains(knowledge),
-                false => it.denials[loss].contains(knowledge & LOSS_BITS),
-            };
-            state.nodes.iter().filter(has_denial).count() >= min_count
-        })
+        self.list_incarnation_view(state, state.nodes[index].incarnation_view).any(
+            |incarnation_view| {
+                let has_denial = |it: &&Node| match self.has_mutation(Mutation::UnequalIncarnations)
+                {
+                    true => it.denials[loss].contains(incarnation_view),
+                    false => it.denials[loss].contains(incarnation_view & LOSS_BITS),
+                };
+                state.nodes.iter().filter(has_denial).count() >= min_count
+            },
+        )
     }
 
     /// B9 and B10. Showing as early as possible is the worst case for every property.

@@ -38,17 +38,17 @@ impl Config {
     /// The node at `index` may have forgotten every incarnation.
     fn has_peer_reports(&self, state: &State, index: usize) -> bool {
         let own_count = usize::from(self.has_mutation(Mutation::UnsyncedOwnReport));
-        let has_quorum = |knowledge| {
+        let has_quorum = |incarnation_view| {
             let has_report = |&(peer, node): &(usize, &Node)| {
                 let is_counted = match self.has_mutation(Mutation::SupersededPeerReport) {
                     true => !node.reports.is_empty(),
-                    false => node.reports.contains(knowledge),
+                    false => node.reports.contains(incarnation_view),
                 };
                 peer != index && is_counted
             };
             let peer_count = state.nodes.iter().enumerate().filter(has_report).count();
             peer_count + self.liar_count + own_count >= self.get_quorum()
         };
-        self.list_knowledge(state, 0).any(has_quorum)
+        self.list_incarnation_view(state, 0).any(has_quorum)
     }
 }

@@ -1,7 +1,9 @@
 //! What the adversary can make a node do.
 
 use crate::config::{Config, Mutation};
-use crate::node::{ANNOUNCEMENT, EarlierTakeover, Knowledge, KnowledgeSet, LOSS_BITS, Node, Phase};
+use crate::node::{
+    ANNOUNCEMENT, EarlierTakeover, IncarnationView, IncarnationViewSet, LOSS_BITS, Node, Phase,
+};
 use crate::{Action, Adoption, State, Tip};
 
 impl Config {
@@ -29,7 +31,7 @@ impl Config {
             }
             let is_affected = !self.is_reduced || self.loss_nodes.contains(&index);
             let can_see_fork = self.has_equivocation && is_affected;
-            let is_superseded = node.knowledge & ANNOUNCEMENT != 0;
+            let is_superseded = node.incarnation_view & ANNOUNCEMENT != 0;
             let can_ack = !node.has_evidence || (self.can_help_handover(node) && is_superseded);
             if !is_open
                 && node.earlier_takeover == EarlierTakeover::Unknown
@@ -74,7 +76,8 @@ impl Config {
             if self.has_announcement && can_see_announcement && !is_superseded {
                 actions.push(Action::RecordAnnouncement(index));
             }
-            let unknown = (0..state.loss_count).filter(|loss| node.knowledge >> loss & 1 == 0);
+            let unknown =
+                (0..state.loss_count).filter(|loss| node.incarnation_view >> loss & 1 == 0);
             actions.extend(unknown.map(|loss| Action::RecordRecovery(index, loss)));
         }
     }
@@ -92,15 +95,15 @@ impl Config {
                     || self.has_mutation(Mutation::AckBeforeOpening))
         };
         for adoption in Adoption::ALL.into_iter().filter(is_possible) {
-            for knowledge in self.list_knowledge(state, node.knowledge) {
+            for incarnation_view in self.list_incarnation_view(state, node.incarnation_view) {
                 let replies = state.nodes.iter().map(|it| it.replies[loss][adoption as usize]);
                 let earlier_replies = state.nodes.iter().map(|it| it.replies_before_takeover[loss]);
-                if self.has_quorum(replies, knowledge)
+                if self.has_quorum(replies, incarnation_view)
                     && (self.is_earlier_takeover_delivered(node)
-                        || self.has_quorum(earlier_replies, knowledge))
-                    && (adoption != Adoption::Opening || knowledge & ANNOUNCEMENT != 0)
+                        || self.has_quorum(earlier_replies, incarnation_view))
+                    && (adoption != Adoption::Opening || incarnation_view & ANNOUNCEMENT != 0)
                 {
-                    actions.push(Action::CompleteRecovery(index, adoption, knowledge));
+                    actions.push(Action::CompleteRecovery(index, adoption, incarnation_view));
                 }
             }
         }
@@ -108,10 +111,11 @@ impl Config {
 
     pub(crate) fn has_quorum(
         &self,
-        acks: impl Iterator<Item = KnowledgeSet>,
-        knowledge: Knowledge,
+        acks: impl Iterator<Item = IncarnationViewSet>,
+        incarnation_view: IncarnationView,
     ) -> bool {
-        acks.filter(|it| it.contains(knowledge)).count() + self.liar_count >= self.get_quorum()
+        acks.filter(|it| it.contains(incarnation_view)).count() + self.liar_count
+            >= self.get_quorum()
     }
 
     pub(crate) fn is_earlier_takeover_delivered(&self, node: &Node) -> bool {
@@ -151,7 +155,7 @@ impl Config {
             Action::DeliverX(_) => node.deliver_x(),
             Action::DeliverOpening(_) => {
                 node.tip = Tip::Opening;
-                node.knowledge |= ANNOUNCEMENT;
+                node.incarnation_view |= ANNOUNCEMENT;
                 node.is_holder |= self.opening_parent == Some(Tip::X);
                 // S7: the opening supersedes every incarnation that S4 has delivered.
                 if matches!(node.phase, Phase::Unsettled(_)) {
@@ -164,8 +168,10 @@ impl Config {
                 node.earlier_takeover = EarlierTakeover::Announced;
             }
             Action::DeliverEarlierTakeover(_) => node.earlier_takeover = EarlierTakeover::Delivered,
-            Action::RecordAnnouncement(_) => node.knowledge |= ANNOUNCEMENT,
-            Action::RecordRecovery(_, loss) => node.knowledge |= self.get_incarnation_bits(loss),
+            Action::RecordAnnouncement(_) => node.incarnation_view |= ANNOUNCEMENT,
+            Action::RecordRecovery(_, loss) => {
+                node.incarnation_view |= self.get_incarnation_bits(loss)
+            }
             Action::LoseDisk => {
                 let keeps_older_ack = node.phase == Phase::Recovering
                     || self.has_mutation(Mutation::OwnAckOfAnyIncarnation);
@@ -175,14 +181,14 @@ impl Config {
                 node.erase_disk();
                 (node.phase, node.has_old_bound) = (Phase::Recovering, has_bound);
                 node.has_old_superseded_ack = has_superseded_ack;
-                node.knowledge = self.get_incarnation_bits(state.loss_count);
+                node.incarnation_view = self.get_incarnation_bits(state.loss_count);
                 next.loss_count += 1;
             }
-            Action::CompleteRecovery(_, adoption, knowledge) => {
+            Action::CompleteRecovery(_, adoption, incarnation_view) => {
                 let is_omitted = self.has_mutation(Mutation::RecoveryWithoutWriterIncarnation);
                 node.adopt_replies(
                     adoption,
-                    if is_omitted { knowledge & LOSS_BITS } else { knowledge },
+                    if is_omitted { incarnation_view & LOSS_BITS } else { incarnation_view },
                 );
                 node.has_recovered_before_takeover = !self.is_earlier_takeover_delivered(node);
             }

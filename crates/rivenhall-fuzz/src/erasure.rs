@@ -17,7 +17,8 @@ static CODEWORD: LazyLock<(Arc<VerifiedProof>, Vec<Shard>)> = LazyLock::new(|| {
         _ => None,
     };
     let range = SAMPLE.frames.iter().find_map(|sent| decode_range(&sent.frame)).unwrap();
-    let compute_shard = |holder| range.compute_shard(holder, Protection::MerklePath, &COMMITTEE);
+    let compute_shard =
+        |holder| range.compute_shard(holder, ShardVerificationMode::MerklePath, &COMMITTEE);
     let shards = COMMITTEE.node_ids().map(compute_shard).collect();
     (range.proof.verify(&COMMITTEE).unwrap().into(), shards)
 });

@@ -99,7 +99,7 @@ fn record_sample() -> Sample {
 
     let range = cluster.find_range();
     let Range { proof, .. } = range.to_range();
-    let shard = range.to_range().compute_shard(LIAR, Protection::MerklePath, &COMMITTEE);
+    let shard = range.to_range().compute_shard(LIAR, ShardVerificationMode::MerklePath, &COMMITTEE);
     cluster.send_from_liar(encode_shard(&shard, Some(&proof)));
     cluster.send_from_liar(encode_shard(&shard, None));
     let evidence = create_evidence(range.batches()[0].signed_header());

@@ -35,7 +35,7 @@ struct Succession<const N: usize> {
 
 /// What an ack says. `accepted` is an attempt and a proposal, where proposal 0 is none.
 #[derive(Clone, Copy, Default, Hash, PartialEq)]
-struct Knowledge {
+struct AcceptorState {
     attempt: u8,
     accepted: (u8, u8),
 }
@@ -43,12 +43,12 @@ struct Knowledge {
 /// The inner arrays are indexed by whether an ack names the new incarnation (B8).
 #[derive(Clone, Copy, Default, Hash, PartialEq)]
 struct Node {
-    knowledge: Knowledge,
+    acceptor_state: AcceptorState,
     is_recovering: bool,
     /// M10: the acceptance is only a report.
     is_adopted: bool,
     /// The first ack that names the new incarnation.
-    recovery_ack: Option<Knowledge>,
+    recovery_ack: Option<AcceptorState>,
     acceptances: [[u8; 2]; MAX_ATTEMPTS],
     /// The lowest acceptance in an ack that names each attempt.
     reports: [[Option<(u8, u8)>; 2]; MAX_ATTEMPTS],
@@ -138,22 +138,22 @@ impl<const N: usize> Succession<N> {
         PROPOSALS.into_iter().filter(is_decided).sum()
     }
 
-    /// The lowest knowledge that covers the acks of `q` peers, for each choice of them.
-    fn list_recovered_knowledge(
+    /// The lowest acceptor state that covers the acks of `q` peers, for each choice of them.
+    fn list_recovered_acceptor_states(
         &self,
         state: &State<N>,
         index: usize,
         is_fair: bool,
-    ) -> Vec<Knowledge> {
+    ) -> Vec<AcceptorState> {
         let honest_count = self.get_committee().get_quorum() - self.count_helping_liars(is_fair);
         let subsets =
             (0u32..1 << N).filter(|it| it.count_ones() == honest_count && it >> index & 1 == 0);
         let merge_acks = |subset: u32| {
             (0..N).filter(|peer| subset >> peer & 1 == 1).try_fold(
-                Knowledge::default(),
+                AcceptorState::default(),
                 |merged, peer| {
                     let ack = state.nodes[peer].recovery_ack?;
-                    Some(Knowledge {
+                    Some(AcceptorState {
                         attempt: merged.attempt.max(ack.attempt),
                         accepted: merged.accepted.max(ack.accepted),
                     })
@@ -166,8 +166,8 @@ impl<const N: usize> Succession<N> {
 
 impl Node {
     fn sign_ack(&mut self, mutation: Mutation) {
-        let (Knowledge { attempt, accepted }, names) =
-            (self.knowledge, usize::from(self.recovery_ack.is_some()));
+        let (AcceptorState { attempt, accepted }, names) =
+            (self.acceptor_state, usize::from(self.recovery_ack.is_some()));
         // An acceptance of a lower attempt is only a report.
         if (accepted.0 == attempt && !self.is_adopted)
             || matches!(
@@ -226,7 +226,7 @@ impl<const N: usize> Model for Succession<N> {
                 steps.push((step, next));
             };
             for (attempt, proposal) in choices.clone() {
-                let Knowledge { attempt: recorded, accepted } = node.knowledge;
+                let AcceptorState { attempt: recorded, accepted } = node.acceptor_state;
                 if !node.is_recovering
                     && (attempt >= recorded as usize
                         || self.mutation == Mutation::AcceptAfterAnnouncement)
@@ -234,7 +234,7 @@ impl<const N: usize> Model for Succession<N> {
                     && self.is_approved(state, attempt, proposal, is_fair)
                 {
                     add_step(Step::Accept { node: index, attempt, proposal }, &|node| {
-                        node.knowledge = Knowledge {
+                        node.acceptor_state = AcceptorState {
                             attempt: recorded.max(attempt as u8),
                             accepted: (attempt as u8, proposal),
                         };
@@ -249,54 +249,57 @@ impl<const N: usize> Model for Succession<N> {
                     && self.is_approved(state, attempt, proposal, is_fair)
                 {
                     add_step(Step::DropAcceptance { node: index, attempt }, &|node| {
-                        node.knowledge =
-                            Knowledge { attempt: recorded.max(attempt as u8), accepted: (0, 0) };
+                        node.acceptor_state = AcceptorState {
+                            attempt: recorded.max(attempt as u8),
+                            accepted: (0, 0),
+                        };
                     });
                 }
             }
             if node.is_recovering {
-                for mut knowledge in self.list_recovered_knowledge(state, index, is_fair) {
+                for mut acceptor_state in self.list_recovered_acceptor_states(state, index, is_fair)
+                {
                     match self.mutation {
-                        Mutation::RecoveryForgetsAcceptance => knowledge.accepted = (0, 0),
+                        Mutation::RecoveryForgetsAcceptance => acceptor_state.accepted = (0, 0),
                         Mutation::RecoveryForgetsAnnouncement => {
-                            knowledge.attempt = knowledge.accepted.0
+                            acceptor_state.attempt = acceptor_state.accepted.0
                         }
                         _ => {}
                     }
                     add_step(Step::Recover(index), &|node| {
-                        (node.knowledge, node.is_recovering) = (knowledge, false);
-                        node.is_adopted = knowledge.accepted.1 != 0;
-                        node.recovery_ack = Some(Knowledge::default());
+                        (node.acceptor_state, node.is_recovering) = (acceptor_state, false);
+                        node.is_adopted = acceptor_state.accepted.1 != 0;
+                        node.recovery_ack = Some(AcceptorState::default());
                     });
                 }
                 continue;
             }
             if node.is_adopted {
-                let mut others = self.list_recovered_knowledge(state, index, is_fair);
+                let mut others = self.list_recovered_acceptor_states(state, index, is_fair);
                 others.extend(
-                    (self.mutation == Mutation::DropAdoptedAcceptance).then(Knowledge::default),
+                    (self.mutation == Mutation::DropAdoptedAcceptance).then(AcceptorState::default),
                 );
-                for other in others.iter().filter(|it| it.accepted < node.knowledge.accepted) {
+                for other in others.iter().filter(|it| it.accepted < node.acceptor_state.accepted) {
                     add_step(Step::LowerAdoption(index), &|node| {
-                        (node.knowledge.accepted, node.is_adopted) =
+                        (node.acceptor_state.accepted, node.is_adopted) =
                             (other.accepted, other.accepted.1 != 0);
                     });
                 }
             }
-            for attempt in node.knowledge.attempt as usize + 1..attempt_count {
+            for attempt in node.acceptor_state.attempt as usize + 1..attempt_count {
                 add_step(Step::RecordAttempt { node: index, attempt }, &|node| {
-                    node.knowledge.attempt = attempt as u8
+                    node.acceptor_state.attempt = attempt as u8
                 });
             }
             if state.lost_disk.is_some() && node.recovery_ack.is_none() {
                 add_step(Step::RecordAnnouncement(index), &|node| {
-                    node.recovery_ack = Some(node.knowledge)
+                    node.recovery_ack = Some(node.acceptor_state)
                 });
             }
             // The nodes are symmetric, so only node 0 loses its disk.
             if state.lost_disk.is_none() && index == 0 && !is_fair {
                 add_step(Step::LoseDisk(index), &|node| {
-                    (node.knowledge, node.is_recovering) = (Knowledge::default(), true)
+                    (node.acceptor_state, node.is_recovering) = (AcceptorState::default(), true)
                 });
             }
         }

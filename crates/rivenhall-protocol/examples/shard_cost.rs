@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use rivenhall_protocol::{
     Ack, Batch, BatchBuilder, Certificate, Committee, HeaderFields, Limits, Member, Message,
-    NodeId, PeerMessage, Position, Progress, Protection, Range, Rebuild, SigningKey, Tip,
-    encode_range, encode_shard,
+    NodeId, PeerMessage, Position, Progress, Range, Rebuild, ShardVerificationMode, SigningKey,
+    Tip, encode_range, encode_shard,
 };
 
 const SENDER: NodeId = NodeId(0);
@@ -74,7 +74,7 @@ fn measure_rebuild(
     committee: &Committee,
 ) -> Duration {
     let mut shards = Vec::from_iter(
-        holders.map(|it| range.compute_shard(it, Protection::Correction, committee)),
+        holders.map(|it| range.compute_shard(it, ShardVerificationMode::Correction, committee)),
     );
     for (index, shard) in shards[..liar_count].iter_mut().enumerate() {
         let mut data = shard.data.to_vec();
@@ -100,9 +100,10 @@ fn main() {
         for messages_per_batch in [2, 100] {
             let range = create_range(&committee, messages_per_batch);
             let holder = NodeId(node_count - 1);
-            let compute_shard = |protection| range.compute_shard(holder, protection, &committee);
+            let compute_shard =
+                |verification_mode| range.compute_shard(holder, verification_mode, &committee);
             let stored_bytes =
-                encode_shard(&compute_shard(Protection::Correction), Some(&range.proof))
+                encode_shard(&compute_shard(ShardVerificationMode::Correction), Some(&range.proof))
                     .size_bytes();
             let frame = encode_range(&range).to_frame();
             let verify_range =
@@ -114,8 +115,8 @@ fn main() {
                 committee.shard_threshold(),
                 range.encoding.len() >> 10,
                 range.encoding.len() as f64 / stored_bytes as f64,
-                measure_duration(|| compute_shard(Protection::Correction)),
-                measure_duration(|| compute_shard(Protection::MerklePath)),
+                measure_duration(|| compute_shard(ShardVerificationMode::Correction)),
+                measure_duration(|| compute_shard(ShardVerificationMode::MerklePath)),
                 measure_duration(verify_range),
                 measure_rebuild(&range, holders, 0, &committee),
                 measure_rebuild(&range, committee.node_ids(), committee.max_faulty(), &committee),

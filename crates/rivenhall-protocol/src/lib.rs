@@ -83,8 +83,9 @@ pub use types::output::{
 pub use types::progress::{Progress, SignerStatus};
 pub use types::query::{Answer, Query};
 pub use types::range::{
-    Protection, Range, RangeId, RangePosition, RangeProof, RangeRequest, RangeResponse, Rebuild,
-    RebuildOutcome, Shard, VerifiedProof, VerifiedRange, compute_correction_quorum,
+    Range, RangeId, RangePosition, RangeProof, RangeRequest, RangeResponse, Rebuild,
+    RebuildOutcome, Shard, ShardVerificationMode, VerifiedProof, VerifiedRange,
+    compute_correction_quorum,
 };
 pub use types::snapshot::{Skip, Snapshot, SnapshotHeaders};
 pub use types::status_proof::StatusProof;

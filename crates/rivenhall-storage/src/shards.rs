@@ -9,7 +9,7 @@ use bytes::{Buf, Bytes};
 use crc_fast::crc32_iscsi;
 use parking_lot::RwLock;
 use rivenhall_protocol::{
-    Batch, Committee, Height, NodeId, Position, Protection, RangeId, RangeProof, Shard,
+    Batch, Committee, Height, NodeId, Position, RangeId, RangeProof, Shard, ShardVerificationMode,
 };
 use serde::{Deserialize, Serialize};
 
@@ -49,10 +49,17 @@ impl EncodedShard {
         // M13: `correctable` counts the latest voters.
         let is_correctable = correctable[last.sender] >= last.height
             && store.committee.get_coding_committee(last).has_same_voters(&store.committee);
-        let protection =
-            if is_correctable { Protection::Correction } else { Protection::MerklePath };
-        let shard =
-            Shard::from_batches(batches, store.identity.node(), protection, &store.committee);
+        let verification_mode = if is_correctable {
+            ShardVerificationMode::Correction
+        } else {
+            ShardVerificationMode::MerklePath
+        };
+        let shard = Shard::from_batches(
+            batches,
+            store.identity.node(),
+            verification_mode,
+            &store.committee,
+        );
         let content = encode_exactly(&(shard, proof));
         let entry = ShardEntry {
             id: last.range_id(),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::broadcast::tally::Tally;
+use super::broadcast::vote_tracker::VoteTracker;
 use super::peers::Peers;
 use crate::state::DurableState;
 use crate::types::ids::{Height, MessageId, NodeId};
@@ -77,16 +77,16 @@ pub fn format_nodes(nodes: &[NodeId]) -> String {
 
 pub(super) fn diagnose_members(
     peers: &Peers,
-    tally: &Tally,
+    vote_tracker: &VoteTracker,
     state: &DurableState,
 ) -> Vec<MemberDiagnosis> {
     let committee = state.committee();
     let diagnose_member = |node| MemberDiagnosis {
         next_height: state.get_chain(node).delivered_height().next(),
-        blocker: find_blocker(node, tally, state),
-        known_height: compute_known_height(node, tally, state),
+        blocker: find_blocker(node, vote_tracker, state),
+        known_height: compute_known_height(node, vote_tracker, state),
         lag_batch_count: 0,
-        possible_sources: list_possible_sources(node, peers, tally, state),
+        possible_sources: list_possible_sources(node, peers, vote_tracker, state),
         fault_counts: peers[node].fault_counts.clone(),
         limits: state.find_limit_usage(node, 0).into_iter().collect(),
     };
@@ -95,7 +95,7 @@ pub(super) fn diagnose_members(
     for (member, node) in members.iter_mut().zip(committee.node_ids()) {
         let heights = match node == state.node() {
             true => state.delivered_position().as_slice(),
-            false => tally.get_delivered_claims(node),
+            false => vote_tracker.get_delivered_claims(node),
         };
         let lags =
             known_heights.iter().zip(heights).map(|(known, it)| known.0.saturating_sub(it.0));
@@ -108,7 +108,7 @@ pub(super) fn diagnose_members(
 fn list_possible_sources(
     sender: NodeId,
     peers: &Peers,
-    tally: &Tally,
+    vote_tracker: &VoteTracker,
     state: &DurableState,
 ) -> Vec<NodeId> {
     let chain = state.get_chain(sender);
@@ -116,7 +116,7 @@ fn list_possible_sources(
         return Vec::new();
     }
     let is_ruled_out = |peer: NodeId| {
-        let ack = tally.get_newest_ack(peer).filter(|_| peers[peer].is_connected);
+        let ack = vote_tracker.get_newest_ack(peer).filter(|_| peers[peer].is_connected);
         state.get_evidence(peer).is_some()
             || ack.is_some_and(|ack| {
                 !ack.get_entry(sender).is_vote()
@@ -129,20 +129,25 @@ fn list_possible_sources(
 }
 
 /// R3: the claims of `f` liars make no honest node appear to lag.
-fn compute_known_height(chain: NodeId, tally: &Tally, state: &DurableState) -> Height {
-    tally.compute_known_height(chain).max(state.get_chain(chain).delivered_height())
+fn compute_known_height(chain: NodeId, vote_tracker: &VoteTracker, state: &DurableState) -> Height {
+    vote_tracker.compute_known_height(chain).max(state.get_chain(chain).delivered_height())
 }
 
-fn find_blocker(sender: NodeId, tally: &Tally, state: &DurableState) -> Option<Blocker> {
+fn find_blocker(
+    sender: NodeId,
+    vote_tracker: &VoteTracker,
+    state: &DurableState,
+) -> Option<Blocker> {
     let (committee, chain) = (state.committee(), state.get_chain(sender));
     let height = chain.delivered_height().next();
     let is_certified = chain.certified_height() >= height;
-    let has_any_certificate = is_certified || compute_known_height(sender, tally, state) >= height;
+    let has_any_certificate =
+        is_certified || compute_known_height(sender, vote_tracker, state) >= height;
     // B7: what is not certified on such a chain never will be.
     if (state.needs_closing(sender) && !has_any_certificate) || state.has_reached_seal(sender) {
         return None;
     }
-    let claims = tally.get_claims(sender);
+    let claims = vote_tracker.get_claims(sender);
     let missing =
         Vec::from_iter(committee.voter_ids().filter(|node| claims.acked[node.index()] < height));
     let ack_count = committee.voter_count() - missing.len();

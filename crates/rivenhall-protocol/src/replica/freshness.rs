@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::broadcast::tally::{Tally, select_height};
+use super::broadcast::vote_tracker::{VoteTracker, select_height};
 use super::outbox::Outbox;
 use super::probes::Prober;
 use crate::state::DurableState;
@@ -97,14 +97,19 @@ impl FreshnessTracker {
         self.connections.remove(&peer);
     }
 
-    /// Call this before `tally` has seen `message`.
-    pub(super) fn handle_message(&mut self, peer: NodeId, message: &PeerMessage, tally: &Tally) {
+    /// Call this before `vote_tracker` has seen `message`.
+    pub(super) fn handle_message(
+        &mut self,
+        peer: NodeId,
+        message: &PeerMessage,
+        vote_tracker: &VoteTracker,
+    ) {
         if let PeerMessage::Ack(ack) = message
             && let Some(connection) = self.connections.get_mut(&ack.signer())
         {
             connection.has_direct_ack |= peer == ack.signer();
             connection.has_new_ack |=
-                tally.get_newest_version(ack.signer()) < Some(ack.statement.version());
+                vote_tracker.get_newest_version(ack.signer()) < Some(ack.statement.version());
         }
     }
 
@@ -140,7 +145,7 @@ impl FreshnessTracker {
         &mut self,
         now: Duration,
         ack_interval: Duration,
-        tally: &Tally,
+        vote_tracker: &VoteTracker,
         state: &DurableState,
         outbox: &mut Outbox,
     ) {
@@ -172,13 +177,13 @@ impl FreshnessTracker {
         for chain in state.committee().node_ids() {
             let target = &mut check.target[chain];
             let delivered = state.get_chain(chain).delivered_height();
-            let claims = tally.get_claims(chain).delivered.iter();
+            let claims = vote_tracker.get_claims(chain).delivered.iter();
             // Counting costs less than selecting, and shows that most chains need no target.
             let may_be_behind = *target > delivered
                 && claims.filter(|&&height| height > delivered).count()
                     > spare_count.min(state.committee().max_faulty());
             *target = if may_be_behind {
-                compute_target(chain, &reporters, spare_count, tally).min(*target)
+                compute_target(chain, &reporters, spare_count, vote_tracker).min(*target)
             } else {
                 delivered
             };
@@ -223,9 +228,9 @@ fn compute_target(
     chain: NodeId,
     reporters: &[NodeId],
     spare_count: usize,
-    tally: &Tally,
+    vote_tracker: &VoteTracker,
 ) -> Height {
-    let claims = &tally.get_claims(chain).delivered;
+    let claims = &vote_tracker.get_claims(chain).delivered;
     let heights = reporters.iter().map(|peer| claims[peer.index()]);
-    select_height(heights, spare_count + 1).max(tally.compute_known_height(chain))
+    select_height(heights, spare_count + 1).max(vote_tracker.compute_known_height(chain))
 }

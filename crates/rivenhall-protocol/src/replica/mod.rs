@@ -35,7 +35,7 @@ use self::broadcast::delivery::Pipeline;
 use self::broadcast::intake::{self, Intake};
 use self::broadcast::pacer::Pacer;
 use self::broadcast::postponement::Postponement;
-use self::broadcast::tally::Tally;
+use self::broadcast::vote_tracker::VoteTracker;
 pub use self::diagnosis::{Blocker, MemberDiagnosis, ProducerProgress, format_nodes};
 use self::dissemination::Disseminator;
 use self::epochs::{Endorser, Gossip};
@@ -95,7 +95,7 @@ macro_rules! create_view {
             timing: &$replica.timing,
             state: &$replica.state,
             intake: &$replica.intake,
-            tally: &$replica.tally,
+            vote_tracker: &$replica.vote_tracker,
             peers: &$replica.peers,
         }
     };
@@ -111,7 +111,7 @@ pub struct Replica {
     peers: Peers,
     pacer: Pacer,
     intake: Intake,
-    tally: Tally,
+    vote_tracker: VoteTracker,
     postponement: Postponement,
     batcher: Batcher,
     acker: Acker,
@@ -152,7 +152,7 @@ impl Replica {
             intake: Intake::new(committee, settings.memory_scale),
             batcher: Batcher::new(settings.max_queued_bytes, topology.has_relays),
             peers: Peers::new(topology, committee),
-            tally: Tally::new(committee),
+            vote_tracker: VoteTracker::new(committee),
             postponement: Postponement::default(),
             timing: TimingConfig::new(&pacer, committee),
             pacer,
@@ -204,7 +204,7 @@ impl Replica {
         }
         outbox.confirmations.add_chains(committee.size());
         self.intake.handle_committee(committee);
-        self.tally.handle_committee(state);
+        self.vote_tracker.handle_committee(state);
         self.pacer.handle_committee(committee);
         if self.peers.handle_committee(self.pacer.list_regions(committee), committee) {
             self.disseminator.handle_topology_change(committee.size());
@@ -223,7 +223,7 @@ impl Replica {
     ) -> TrafficKind {
         let is_held = |it: &Header| self.intake.holds_height(it.sender, it.height, &self.state);
         let is_superseded = |ack: &Ack| {
-            self.tally.get_newest_version(ack.signer()) >= Some(ack.statement.version())
+            self.vote_tracker.get_newest_version(ack.signer()) >= Some(ack.statement.version())
         };
         let kind = match message {
             PeerMessage::Batch(batch) if is_held(batch.header()) => TrafficKind::DuplicateBatch,
@@ -291,7 +291,7 @@ impl Replica {
             self.disseminator.activate();
         }
         self.snapshots.activate(now);
-        self.freshness.handle_message(peer, &message, &self.tally);
+        self.freshness.handle_message(peer, &message, &self.vote_tracker);
         self.disseminator.refetcher.handle_message(&message);
         self.peers.handle_message(now, peer);
         match message {
@@ -311,7 +311,7 @@ impl Replica {
             PeerMessage::Ack(ack) => {
                 self.recovery.handle_peer_ack(&ack, state);
                 self.gossip.handle_ack(now, &ack, state, outbox);
-                let is_new = self.tally.insert_ack(Arc::clone(&ack), None);
+                let is_new = self.vote_tracker.insert_ack(Arc::clone(&ack), None);
                 if is_new {
                     self.peers.handle_new_ack(now, ack.signer());
                     if state.committee().is_voter(ack.signer()) {
@@ -327,9 +327,9 @@ impl Replica {
                 if let RecoveryMessage::Release(proof) = &message
                     && proof.statement.signer == peer
                 {
-                    self.tally.insert_delivered(peer, &proof.progress.delivered);
+                    self.vote_tracker.insert_delivered(peer, &proof.progress.delivered);
                 }
-                self.recovery.handle_message(now, peer, message, &self.tally, state, outbox);
+                self.recovery.handle_message(now, peer, message, &self.vote_tracker, state, outbox);
             }
             PeerMessage::Probe(_) | PeerMessage::DiskCapacity(_) | PeerMessage::Link(_) => {}
             PeerMessage::Certificate(certificate) => {
@@ -348,7 +348,7 @@ impl Replica {
                     }
                     _ => {}
                 }
-                self.gossip.handle_message(now, peer, &message, &self.tally, state, outbox);
+                self.gossip.handle_message(now, peer, &message, &self.vote_tracker, state, outbox);
                 self.follow_committee();
             }
             PeerMessage::Evidence(evidence) => intake::store_evidence(evidence, state, outbox),
@@ -361,7 +361,7 @@ impl Replica {
                         state,
                     )
                 {
-                    self.recovery.insert_forwarded_release(proof, &self.tally);
+                    self.recovery.insert_forwarded_release(proof, &self.vote_tracker);
                 }
                 let (report, view) = (&self.retention.report, create_view!(self, now));
                 self.snapshots.handle_message(peer, &message, report, view, outbox);
@@ -387,7 +387,7 @@ impl Replica {
     fn handle_peer_batch(&mut self, now: Duration, peer: NodeId, batch: &Arc<VerifiedBatch>) {
         let header = batch.header();
         let was_held = self.intake.holds_height(header.sender, header.height, &self.state);
-        self.tally.insert_dependencies(header);
+        self.vote_tracker.insert_dependencies(header);
         self.intake.buffer_batch(Arc::clone(batch), &mut self.state, &mut self.outbox);
         self.intake.store_batches(
             header.sender,
@@ -412,7 +412,8 @@ impl Replica {
         self.freshness.handle_connected(peer);
         self.disseminator.reset_peer(peer);
         let batches = self.state.own_chain().pending_batches().map(|it| Outgoing::Batch(it.index));
-        let ack = self.tally.get_newest_ack(self.state.node()).cloned().map(PeerMessage::Ack);
+        let ack =
+            self.vote_tracker.get_newest_ack(self.state.node()).cloned().map(PeerMessage::Ack);
         self.recovery.handle_connected(peer, &mut self.outbox);
         epochs::send_ballots(peer, &self.state, &mut self.outbox);
         key_exchange::send_summary(peer, &self.state, &mut self.outbox);
@@ -690,7 +691,8 @@ impl Replica {
         if let Some(lateness) = self.timeout.take().and_then(|timeout| now.checked_sub(timeout)) {
             self.pacer.handle_timeout(now, lateness);
         }
-        let acks = self.state.committee().node_ids().map(|node| self.tally.get_newest_ack(node));
+        let acks =
+            self.state.committee().node_ids().map(|node| self.vote_tracker.get_newest_ack(node));
         self.pacer
             .measure_peer_interval(now, acks.map(|it| it.map_or(0, |it| it.statement.counter)));
         self.timing = TimingConfig::new(&self.pacer, self.state.committee());
@@ -701,10 +703,10 @@ impl Replica {
         for (peer, message) in self.endorser.take_endorsed(now, self.state.committee()) {
             self.handle_admitted_message(now, peer, message);
         }
-        retention::shares::follow_quorums(&self.tally, &self.state, &mut self.outbox);
+        retention::shares::follow_quorums(&self.vote_tracker, &self.state, &mut self.outbox);
         self.deliver_batches(now);
         self.recovery.start_barrier.advance(&self.state);
-        let tables = (&self.peers, &self.tally, &self.intake);
+        let tables = (&self.peers, &self.vote_tracker, &self.intake);
         if let Some(announcement) =
             self.recovery.advance(now, &self.key, tables, &mut self.state, &mut self.outbox)
         {
@@ -734,14 +736,22 @@ impl Replica {
         self.snapshots.advance(&self.retention.report, create_view!(self, now), &mut self.outbox);
         self.snapshots.submit_queries(now, &mut self.recovery, &mut self.state, &mut self.outbox);
         self.advance_dissemination(now);
-        let Self { retention, recovery, snapshots, disseminator, tally, state, outbox, .. } = self;
+        let Self {
+            retention, recovery, snapshots, disseminator, vote_tracker, state, outbox, ..
+        } = self;
         let tables = (&*recovery, &*snapshots, &self.peers);
-        retention.request_maintenance(now, tables, disseminator, tally, state, outbox);
+        retention.request_maintenance(now, tables, disseminator, vote_tracker, state, outbox);
         self.freshness.prober.is_log_complete = self.recovery.can_sign();
         if self.recovery.can_sign() {
             self.freshness.prober.send_responses(now, &self.state, &mut self.outbox);
         }
-        self.freshness.advance(now, self.timing.round, &self.tally, &self.state, &mut self.outbox);
+        self.freshness.advance(
+            now,
+            self.timing.round,
+            &self.vote_tracker,
+            &self.state,
+            &mut self.outbox,
+        );
         if self.status_view().get_freshness().staleness.is_none() {
             self.snapshots.handle_current();
         }
@@ -777,7 +787,7 @@ impl Replica {
                 awaited_owners: self.batcher.list_awaited_owners(now, &self.state),
                 is_current,
                 peers: &self.peers,
-                tally: &self.tally,
+                vote_tracker: &self.vote_tracker,
             };
             let Self { takeovers, key, intake, state, outbox, .. } = self;
             takeovers.handle_tick(demand, key, intake, state, outbox);
@@ -791,11 +801,11 @@ impl Replica {
     }
 
     fn advance_epochs(&mut self, now: Duration) {
-        epochs::assemble_succession(&self.tally, &mut self.state, &mut self.outbox);
+        epochs::assemble_succession(&self.vote_tracker, &mut self.state, &mut self.outbox);
         self.follow_committee();
         self.recovery.advance_entry(
             now,
-            (&self.tally, &self.intake),
+            (&self.vote_tracker, &self.intake),
             &mut self.state,
             &mut self.outbox,
         );
@@ -805,7 +815,12 @@ impl Replica {
             && self.recovery.can_sign()
             && self.is_current(now)
         {
-            epochs::advance_vote(&self.tally, &self.peers, &mut self.state, &mut self.outbox);
+            epochs::advance_vote(
+                &self.vote_tracker,
+                &self.peers,
+                &mut self.state,
+                &mut self.outbox,
+            );
         }
         self.gossip.advance(now, &self.peers, &self.state, &mut self.outbox);
     }
@@ -813,8 +828,9 @@ impl Replica {
     fn deliver_batches(&mut self, now: Duration) {
         let mut has_input = !self.snapshots.is_installing;
         while has_input {
-            let Self { intake, tally, postponement, batcher, peers, state, outbox, .. } = self;
-            Pipeline { now, intake, tally, postponement, batcher, peers, state, outbox }
+            let Self { intake, vote_tracker, postponement, batcher, peers, state, outbox, .. } =
+                self;
+            Pipeline { now, intake, vote_tracker, postponement, batcher, peers, state, outbox }
                 .deliver_batches(self.recovery.recent_announcers());
             has_input = self.store_ranges(now);
         }
@@ -823,10 +839,10 @@ impl Replica {
     }
 
     fn confirm_deliveries(&mut self) {
-        let Self { recovery, tally, state, outbox, .. } = self;
+        let Self { recovery, vote_tracker, state, outbox, .. } = self;
         let (own_report, announcers) =
             (recovery.get_own_report(state), recovery.recent_announcers());
-        confirmation::confirm_deliveries(own_report, announcers, tally, state, outbox);
+        confirmation::confirm_deliveries(own_report, announcers, vote_tracker, state, outbox);
     }
 
     /// R5: handles the parts of downloaded ranges like live messages, so that B5 applies to them.
@@ -855,9 +871,12 @@ impl Replica {
         if self.disseminator.is_behind() {
             self.peers.handle_local_pause(now);
         }
-        self.peers.advance(now, &self.timing, &self.tally, outbox);
+        self.peers.advance(now, &self.timing, &self.vote_tracker, outbox);
         let is_overloaded = self.disseminator.get_load() != Default::default();
-        self.pacer.handle_remoteness(self.peers.remoteness.excess_ms, is_overloaded);
+        self.pacer.handle_relative_quorum_latency(
+            self.peers.relative_quorum_latency.excess_ms,
+            is_overloaded,
+        );
         self.pacer.min_ack_interval = self.disseminator.get_write_interval();
         self.disseminator.advance(create_view!(self, now), outbox);
     }
@@ -867,7 +886,7 @@ impl Replica {
         let outage = self.status_view().find_outage();
         self.batcher.is_log_complete = self.phase() == Phase::Active;
         self.batcher.may_transfer = self.recovery.can_sign() && self.state.is_own_chain_open();
-        let Self { key, state, outbox, pacer, tally, .. } = self;
+        let Self { key, state, outbox, pacer, vote_tracker, .. } = self;
         if self.peers.topology.has_relays && pacer.batch_interval() <= pacer.ack_interval() {
             self.batcher.align_with_ack(self.acker.extended_at, pacer);
         }
@@ -882,8 +901,8 @@ impl Replica {
         let last_index = state.last_index();
         // S2
         if self.recovery.can_sign() {
-            self.takeovers.sign_openings(now, key, (tally, &mut self.intake), state, outbox);
-            self.acker.advance(now, pacer, key, tally, state, outbox);
+            self.takeovers.sign_openings(now, key, (vote_tracker, &mut self.intake), state, outbox);
+            self.acker.advance(now, pacer, key, vote_tracker, state, outbox);
         }
         state.last_index() > last_index
     }
@@ -917,7 +936,7 @@ impl Replica {
     /// B11: the next unsynced batches, deliveries and confirmations that subscribers may read. A driver
     /// needs them only while its log is slow.
     pub fn poll_reported_records(&mut self) -> Vec<(LogIndex, Record)> {
-        let Self { recovery, tally, state, outbox, .. } = self;
+        let Self { recovery, vote_tracker, state, outbox, .. } = self;
         // S8 does not apply to a start with an empty log.
         if outbox.durable_index() == LogIndex(0) {
             return Vec::new();
@@ -926,7 +945,7 @@ impl Replica {
             (recovery.get_own_report(state), recovery.recent_announcers());
         outbox
             .unsynced_deliveries
-            .take_reported(tally.create_report_check(false, own_report, announcers, state))
+            .take_reported(vote_tracker.create_report_check(false, own_report, announcers, state))
     }
 
     /// The next output whose preceding records are durable.

@@ -57,7 +57,7 @@ impl<'a> StatusView<'a> {
     pub fn get_governance_report(self) -> GovernanceReport {
         super::epochs::create_report(
             self.0.retention.list_shard_awaiting_nodes(&self.0.state),
-            (&self.0.tally, &self.0.peers, &self.0.state),
+            (&self.0.vote_tracker, &self.0.peers, &self.0.state),
         )
     }
 
@@ -114,8 +114,8 @@ impl<'a> StatusView<'a> {
 
     /// Indexed by node. It takes time quadratic in the committee's size.
     pub fn diagnose_members(self) -> Vec<MemberDiagnosis> {
-        let Replica { peers, tally, state, .. } = self.0;
-        diagnose_members(peers, tally, state)
+        let Replica { peers, vote_tracker, state, .. } = self.0;
+        diagnose_members(peers, vote_tracker, state)
     }
 
     /// `node` is any node of the producer's firm.
@@ -129,14 +129,14 @@ impl<'a> StatusView<'a> {
     }
 
     pub fn get_buffer_usage(self, member: NodeId) -> BufferUsage {
-        let Replica { state, intake, tally, .. } = self.0;
+        let Replica { state, intake, vote_tracker, .. } = self.0;
         let chain = state.get_chain(member);
         BufferUsage {
             pending_count: chain.pending_count(),
             pending_bytes: chain.pending_bytes(),
             resident_bytes: chain.pending_batches().map(|batch| batch.resident_bytes()).sum(),
             reordered_count: intake.count_buffered(member),
-            ack_count: tally.count_acks(member),
+            ack_count: vote_tracker.count_acks(member),
         }
     }
 
@@ -149,8 +149,8 @@ impl<'a> StatusView<'a> {
     }
 
     fn list_holders(self) -> Vec<Holder> {
-        let Replica { retention, recovery, tally, state, .. } = self.0;
-        retention.list_holders(recovery, tally, state)
+        let Replica { retention, recovery, vote_tracker, state, .. } = self.0;
+        retention.list_holders(recovery, vote_tracker, state)
     }
 
     fn list_warnings(self) -> Vec<Warning> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::broadcast::intake::Intake;
-use super::broadcast::tally::Tally;
+use super::broadcast::vote_tracker::VoteTracker;
 use super::peers::Peers;
 use super::timing::TimingConfig;
 use crate::state::DurableState;
@@ -14,6 +14,6 @@ pub(crate) struct View<'a> {
     pub(super) timing: &'a TimingConfig,
     pub(super) state: &'a DurableState,
     pub(super) intake: &'a Intake,
-    pub(super) tally: &'a Tally,
+    pub(super) vote_tracker: &'a VoteTracker,
     pub(super) peers: &'a Peers,
 }

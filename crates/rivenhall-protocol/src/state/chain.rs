@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::legacy::CopyFindings;
+use super::legacy::CopyValidationCache;
 use crate::crypto::Digest;
 use crate::membership::committee::Committee;
 use crate::state::producers::Producers;
@@ -45,14 +45,14 @@ pub(crate) struct PendingBatch {
     #[serde(skip)]
     pub(crate) met_requirement_count: usize,
     #[serde(skip)]
-    pub(super) findings: Findings,
+    pub(super) validation_cache: ValidationCache,
     #[serde(skip)]
-    pub(super) copy_findings: CopyFindings,
+    pub(super) copy_validation_cache: CopyValidationCache,
 }
 
 /// The results of the checks on a pending batch.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Findings {
+pub(super) struct ValidationCache {
     /// O2
     pub(super) has_tokens: Option<bool>,
     /// The expiry time of the firm at which the batch last exceeded `max_producers`.
@@ -369,8 +369,8 @@ impl Chain {
             weight_offsets: self.stored_bytes()..self.stored_bytes() + batch.weight_bytes() as u64,
             met_dependency_count: 0,
             met_requirement_count: 0,
-            findings: Findings::default(),
-            copy_findings: CopyFindings::default(),
+            validation_cache: ValidationCache::default(),
+            copy_validation_cache: CopyValidationCache::default(),
         });
     }
 

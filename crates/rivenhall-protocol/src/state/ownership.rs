@@ -130,14 +130,15 @@ impl DurableState {
             is_owned(Token::from_message(run.producer, run.first_number))
                 && run.first_number > self.get_reached_number(sender, sender, run.producer)
         };
-        let result = batch.findings.has_tokens.unwrap_or_else(|| {
+        let result = batch.validation_cache.has_tokens.unwrap_or_else(|| {
             let transfers = self.pending_transfers.by_batch.get(&(sender, height));
             batch.summary.runs.iter().filter(|run| run.previous_number == 0).all(is_allowed)
                 && transfers.is_none_or(|it| it.keys().copied().all(is_owned))
         });
         // U2: no token has an owner yet.
         let is_final = self.find_missing_cut(sender).is_none();
-        self.get_pending_mut(sender, height).findings.has_tokens = is_final.then_some(result);
+        self.get_pending_mut(sender, height).validation_cache.has_tokens =
+            is_final.then_some(result);
         result
     }
 

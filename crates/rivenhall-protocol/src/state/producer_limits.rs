@@ -28,11 +28,12 @@ impl DurableState {
             producers.any(|it| has_quota == (it.is_named() && quota.is_some()))
         };
         let expiry_unix_ms = Some(self.get_firm_expiry(sender));
-        let is_within_limit = batch.findings.rejected_expiry_unix_ms != expiry_unix_ms
+        let is_within_limit = batch.validation_cache.rejected_expiry_unix_ms != expiry_unix_ms
             && (!creates(true) || Some(self.count_names(sender)) < quota)
             && (!creates(false) || chain.count_producers() < max_count);
         if !is_within_limit {
-            self.get_pending_mut(sender, height).findings.rejected_expiry_unix_ms = expiry_unix_ms;
+            self.get_pending_mut(sender, height).validation_cache.rejected_expiry_unix_ms =
+                expiry_unix_ms;
         }
         is_within_limit
     }

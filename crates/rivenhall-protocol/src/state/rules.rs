@@ -107,8 +107,8 @@ impl DurableState {
             ..*run
         };
         Some(Delivery {
-            duplicates: batch.copy_findings.copies.duplicates.clone(),
-            conflict_count: batch.copy_findings.copies.conflict_count,
+            duplicates: batch.copy_validation_cache.copies.duplicates.clone(),
+            conflict_count: batch.copy_validation_cache.copies.conflict_count,
             producers: batch.summary.runs.iter().map(complete_run).collect(),
             is_own_firm: self.committee.get_firm_of(sender).contains(&self.node),
             ..Delivery::new(&batch.header, batch.index, proof)

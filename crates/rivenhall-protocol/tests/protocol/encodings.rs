@@ -126,7 +126,7 @@ fn encodings_are_pinned() {
     let large = Fixture::with_firms(16, 1);
     let chain = large.create_chain(1, 3, "payload");
     let range = Range::assemble(&chain, large.sign_certificate(&chain[2..], 0..11));
-    let shard = range.compute_shard(NodeId(9), Protection::MerklePath, &large.committee);
+    let shard = range.compute_shard(NodeId(9), ShardVerificationMode::MerklePath, &large.committee);
     add_line("frame", "range", &encode_range(&range).to_frame());
     add_line("frame", "shard", &encode_shard(&shard, None).to_frame());
     let governed = create_governed_fixture(4, 1);

@@ -88,7 +88,7 @@ fn m5_acks_of_an_ended_epoch_are_reports_only_if_the_voters_stay() {
 }
 
 #[test]
-fn m1_tally_mixes_no_epochs_and_links_no_later_header() {
+fn m1_vote_tracker_mixes_no_epochs_and_links_no_later_header() {
     let (mut node, old, new) = end_default_epoch();
     let first = old.create_chain(1, 1, "a").remove(0);
     let second = new.draft_child(&first).sign();

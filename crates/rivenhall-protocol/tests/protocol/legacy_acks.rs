@@ -7,7 +7,7 @@ use crate::harness::*;
 
 const CHAIN: NodeId = NodeId(1);
 /// The incarnations, the forked chains and the unreported chains.
-type Knowledge = (Vec<(NodeId, Incarnation)>, Vec<NodeId>, Vec<NodeId>);
+type IncarnationView = (Vec<(NodeId, Incarnation)>, Vec<NodeId>, Vec<NodeId>);
 
 fn hash(tag: &str, bytes: &[u8]) -> Digest {
     let mut key = [0; 32];
@@ -31,7 +31,12 @@ fn encode_progress() -> Vec<u8> {
     encode([vec![Height(0), Height(1), Height(0), Height(0)], vec![Height(0); 4]])
 }
 
-fn sign_proof(signer: u16, batch: &Batch, knowledge: &Knowledge, progress: &[u8]) -> AckProof {
+fn sign_proof(
+    signer: u16,
+    batch: &Batch,
+    incarnation_view: &IncarnationView,
+    progress: &[u8],
+) -> AckProof {
     let hash_tip = |tip: Tip| {
         let slot = [tip.incarnation.0.to_le_bytes(), tip.height.0.to_le_bytes()];
         hash("rivenhall/1/ack-leaf", &[slot.as_flattened(), &tip.digest.0, &[0; 16]].concat())
@@ -40,7 +45,7 @@ fn sign_proof(signer: u16, batch: &Batch, knowledge: &Knowledge, progress: &[u8]
     let leaves = Vec::from_iter(list_tips(batch).into_iter().map(hash_tip));
     let nodes = Vec::from_iter(leaves.chunks(2).map(merge));
     let progress_digest = hash("rivenhall/1/progress", progress);
-    let fields = (0_u64, signer, 1_u64, knowledge, merge(&nodes), progress_digest);
+    let fields = (0_u64, signer, 1_u64, incarnation_view, merge(&nodes), progress_digest);
     let statement = Signed::new(convert(fields), &Fixture::new().committee, &create_key(signer));
     assert_eq!(encode(&statement.content), encode(encode(fields)));
     AckProof { statement, tip: batch.header.tip(), path: vec![leaves[0], nodes[1]] }
@@ -51,8 +56,8 @@ fn b8_legacy_statement_decides_whether_its_tip_is_a_vote_or_an_openings_report()
     let fixture = Fixture::new();
     let chain = fixture.create_chain(CHAIN.0, 1, "a");
     let named = |incarnation| vec![(CHAIN, Incarnation(incarnation))];
-    for (knowledge, is_vote, is_report) in [
-        (Knowledge::default(), true, false),
+    for (incarnation_view, is_vote, is_report) in [
+        (IncarnationView::default(), true, false),
         ((vec![], vec![NodeId(2)], vec![CHAIN]), true, false),
         ((vec![], vec![CHAIN], vec![]), false, false),
         ((named(1), vec![], vec![]), false, true),
@@ -60,14 +65,14 @@ fn b8_legacy_statement_decides_whether_its_tip_is_a_vote_or_an_openings_report()
         ((named(1), vec![CHAIN], vec![]), false, false),
         ((named(1), vec![], vec![CHAIN]), false, false),
     ] {
-        let proof = sign_proof(0, &chain[0], &knowledge, &encode_progress());
+        let proof = sign_proof(0, &chain[0], &incarnation_view, &encode_progress());
         let mut certificate = fixture.sign_certificate(&chain, [0, 2, 3]);
         certificate.acks[0] = proof.clone();
-        assert_eq!(certificate.decode_frame(&fixture).is_ok(), is_vote, "{knowledge:?}");
+        assert_eq!(certificate.decode_frame(&fixture).is_ok(), is_vote, "{incarnation_view:?}");
         let mut opening = fixture.create_opening(1, &chain[0], [&chain[0]; 3]);
         opening.acks[0] = proof;
         let result = fixture.sign_opening(&opening, &chain[0]).decode_frame(&fixture);
-        assert_eq!(result.is_ok(), is_report, "{knowledge:?}");
+        assert_eq!(result.is_ok(), is_report, "{incarnation_view:?}");
     }
 }
 
@@ -75,7 +80,8 @@ fn b8_legacy_statement_decides_whether_its_tip_is_a_vote_or_an_openings_report()
 fn logged_legacy_acks_give_their_proofs_and_are_refused_from_a_peer() {
     let fixture = Fixture::new();
     let (committee, batch) = (&fixture.committee, fixture.draft_first(CHAIN.0).sign());
-    let proofs = [0, 2].map(|it| sign_proof(it, &batch, &Knowledge::default(), &encode_progress()));
+    let proofs =
+        [0, 2].map(|it| sign_proof(it, &batch, &IncarnationView::default(), &encode_progress()));
     let records = [
         encode((0_u8, &proofs[0].statement, list_tips(&batch), encode_progress())),
         encode((12_u8, &proofs[1].statement, None::<u64>, list_tips(&batch), vec![u8::MAX; 4])),
@@ -99,7 +105,7 @@ fn g5_saved_legacy_release_verifies_unless_its_varints_are_overlong() {
     let fixture = Fixture::new();
     let batch = fixture.draft_first(CHAIN.0).sign();
     let load_proof = |progress: Vec<u8>| {
-        let statement = sign_proof(0, &batch, &Knowledge::default(), &progress).statement;
+        let statement = sign_proof(0, &batch, &IncarnationView::default(), &progress).statement;
         convert::<PeerRelease>((vec![Height(0); 4], Some((statement, progress)))).proof
     };
     let release = RecoveryMessage::Release(load_proof(encode_progress()).unwrap().into());

@@ -356,7 +356,7 @@ fn d4_small_peer_acks_a_bounded_number_of_new_producers_of_a_stalled_chain() {
     let [small, large] = [SMALL_CAPACITY_BYTES, LARGE_CAPACITY_BYTES];
     assert_eq!(publish_with_new_producers(&mut cluster, [large, large, large, small]), 2400);
     let counts = [(); 4].map(|()| {
-        // What the large peers certify by themselves uses none of the overdraft.
+        // What the large peers certify by themselves uses none of the quota overage.
         assert_eq!(publish_beside_silent_nodes(&mut cluster, &[]), 300);
         publish_beside_silent_nodes(&mut cluster, &[2])
     });

@@ -104,8 +104,9 @@ fn g2_shards_depend_on_neither_signatures_nor_the_quorum() {
     chain[2].header.signature.0.reverse();
     let other = Range::assemble(&chain, fixture.sign_certificate(&chain[3..], 3..10));
     for holder in fixture.committee.node_ids() {
-        let compute_shard =
-            |range: &Range| range.compute_shard(holder, Protection::MerklePath, &fixture.committee);
+        let compute_shard = |range: &Range| {
+            range.compute_shard(holder, ShardVerificationMode::MerklePath, &fixture.committee)
+        };
         assert_eq!(compute_shard(&range), compute_shard(&other));
     }
 }
@@ -152,7 +153,7 @@ fn create_response(
     fixture: &Fixture,
     mut range: Range,
     request: RangeRequest,
-    (peer, behaviour, protection): (NodeId, Behaviour, Protection),
+    (peer, behaviour, verification_mode): (NodeId, Behaviour, ShardVerificationMode),
 ) -> Option<PeerMessage> {
     let mut holder = peer;
     match behaviour {
@@ -176,7 +177,7 @@ fn create_response(
         Behaviour::WrongSignature => range.proof.signatures.swap(0, 1),
         Behaviour::Shard | Behaviour::FlippedBit => {}
     }
-    let mut shard = range.compute_shard(holder, protection, &fixture.committee);
+    let mut shard = range.compute_shard(holder, verification_mode, &fixture.committee);
     match behaviour {
         Behaviour::FlippedBit => {
             shard.data =
@@ -184,7 +185,8 @@ fn create_response(
         }
         Behaviour::SwappedIndex => {
             shard.holder = peer;
-            let path_length = range.compute_shard(peer, protection, &fixture.committee).path.len();
+            let path_length =
+                range.compute_shard(peer, verification_mode, &fixture.committee).path.len();
             shard.path.resize(path_length, Digest::default());
         }
         _ => {}
@@ -195,9 +197,9 @@ fn create_response(
 
 /// Lets node 0 fetch one range from peers 1 and up, which are ordered by distance and serve no
 /// single batch. Returns the number of decodings, or `None` if the range is not delivered.
-fn download_protected_range(
+fn download_range_with_modes(
     behaviours: &[Behaviour],
-    get_protection: impl Fn(NodeId) -> Protection,
+    get_verification_mode: impl Fn(NodeId) -> ShardVerificationMode,
 ) -> Option<usize> {
     let fixture = create_fixture(behaviours.len() as u16 + 1);
     let chain = fixture.create_chain(1, 4, "a");
@@ -219,7 +221,7 @@ fn download_protected_range(
                         &fixture,
                         range.clone(),
                         request,
-                        (peer, behaviour, get_protection(peer)),
+                        (peer, behaviour, get_verification_mode(peer)),
                     )
                 }
                 _ => None,
@@ -237,7 +239,7 @@ fn download_protected_range(
 }
 
 fn download_range(behaviours: &[Behaviour]) -> Option<usize> {
-    download_protected_range(behaviours, |_| Protection::MerklePath)
+    download_range_with_modes(behaviours, |_| ShardVerificationMode::MerklePath)
 }
 
 #[test]
@@ -310,7 +312,8 @@ fn g2_correction_quorum_needs_no_path_beside_f_liars_and_all_tolerated_disk_loss
             behaviours.resize(committee.size() - 1, Behaviour::Deleted);
             // The peer that has answered the first fetch with nothing is asked last.
             behaviours.rotate_right(1);
-            let rebuild_count = download_protected_range(&behaviours, |_| Protection::Correction);
+            let rebuild_count =
+                download_range_with_modes(&behaviours, |_| ShardVerificationMode::Correction);
             assert!(matches!(rebuild_count, Some(..=4)), "{behaviours:?}: {rebuild_count:?}");
         }
     }
@@ -331,12 +334,17 @@ fn g2_range_is_rebuilt_from_any_mix_of_shards_with_and_without_paths() {
         behaviours.extend((0..committee.max_faulty()).map(|_| *LIES.choose(&mut random).unwrap()));
         behaviours.resize(committee.size() - 1, Behaviour::Deleted);
         behaviours.shuffle(&mut random);
-        let protections = Vec::from_iter(behaviours.iter().map(|&behaviour| {
+        let verification_modes = Vec::from_iter(behaviours.iter().map(|&behaviour| {
             let has_path = random.random() || (behaviour == Behaviour::Shard && !is_correctable);
-            if has_path { Protection::MerklePath } else { Protection::Correction }
+            if has_path {
+                ShardVerificationMode::MerklePath
+            } else {
+                ShardVerificationMode::Correction
+            }
         }));
-        let result = download_protected_range(&behaviours, |peer| protections[peer.index() - 1]);
-        assert!(result.is_some(), "{behaviours:?}, {protections:?}");
+        let result =
+            download_range_with_modes(&behaviours, |peer| verification_modes[peer.index() - 1]);
+        assert!(result.is_some(), "{behaviours:?}, {verification_modes:?}");
     }
 }
 
@@ -350,7 +358,7 @@ fn g2_rebuild_exposes_exactly_the_liars_whether_they_share_a_column_or_not() {
         let proof = Arc::new(range.proof.clone().verify(committee).unwrap());
         let holders = committee.node_ids().take(liar_count + count_right_shards(committee));
         let right_shards = Vec::from_iter(
-            holders.map(|it| range.compute_shard(it, Protection::Correction, committee)),
+            holders.map(|it| range.compute_shard(it, ShardVerificationMode::Correction, committee)),
         );
         for column_count in [1, 21] {
             let mut shards = right_shards.clone();
@@ -376,7 +384,8 @@ fn g2_shard_with_an_invalid_size_path_or_holder_is_rejected() {
         |shard| shard.holder = NodeId(7),
     ];
     for edit_shard in edits {
-        let mut shard = range.compute_shard(NodeId(3), Protection::MerklePath, &fixture.committee);
+        let mut shard =
+            range.compute_shard(NodeId(3), ShardVerificationMode::MerklePath, &fixture.committee);
         edit_shard(&mut shard);
         assert!(decode_frame(&fixture, encode_shard(&shard, None)).is_err(), "{shard:?}");
     }

@@ -157,7 +157,8 @@ fn m8_range_and_proof_of_a_shard_wait_for_endorsements() {
     let latest = earlier.decide_change(change_window(3)).1.decide_change(retire_epochs()).1;
     let chain = earlier.create_chain(1, 2, "a");
     let range = Range::assemble(&chain, earlier.sign_certificate(&chain[1..], 1..4));
-    let shard = range.compute_shard(NodeId(3), Protection::MerklePath, &earlier.committee);
+    let shard =
+        range.compute_shard(NodeId(3), ShardVerificationMode::MerklePath, &earlier.committee);
     for frame in [encode_range(&range), encode_shard(&shard, Some(&range.proof))] {
         let mut node = Node::new(&latest, 0);
         node.receive_frame(3, &PeerMessage::decode(frame.to_frame(), &latest.committee).unwrap());

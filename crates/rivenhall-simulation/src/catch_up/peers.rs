@@ -283,7 +283,7 @@ impl<'a> ScriptedPeers<'a> {
                 &Shard::from_batches(
                     &batches,
                     peer,
-                    Protection::Correction,
+                    ShardVerificationMode::Correction,
                     &self.script.committee,
                 ),
                 certificate.map(|it| RangeProof::new(&batches, it)).as_ref(),

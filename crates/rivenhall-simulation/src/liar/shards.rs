@@ -1,7 +1,9 @@
 //! Lies about ranges and their shards (G2).
 
 use rand::RngExt;
-use rivenhall_protocol::{NodeId, Protection, RangeProof, RangeResponse, Shard, encode_shard};
+use rivenhall_protocol::{
+    NodeId, RangeProof, RangeResponse, Shard, ShardVerificationMode, encode_shard,
+};
 
 use super::context::Context;
 
@@ -10,14 +12,15 @@ use super::context::Context;
 pub(super) fn send_wrong_shard(peer: NodeId, response: RangeResponse, context: &mut Context) {
     let (id, holder, committee) = (response.id(), context.node, &context.committee);
     let kind = id.number.wrapping_add(id.chain.0.into());
-    let protection = [Protection::Correction, Protection::MerklePath][kind as usize % 2];
-    let forged = Shard::new(id, &[format!("{id:?}")], holder, protection, committee);
+    let verification_mode =
+        [ShardVerificationMode::Correction, ShardVerificationMode::MerklePath][kind as usize % 2];
+    let forged = Shard::new(id, &[format!("{id:?}")], holder, verification_mode, committee);
     let (mut shard, mut proof) = match response {
         RangeResponse::Absent(_) => (forged.clone(), None),
         RangeResponse::Shard(shard, proof) => (shard, proof.map(|it| RangeProof::clone(&it))),
         RangeResponse::Whole(range) => {
             let range = range.to_range();
-            (range.compute_shard(holder, protection, committee), Some(range.proof))
+            (range.compute_shard(holder, verification_mode, committee), Some(range.proof))
         }
     };
     let mut data = shard.data.to_vec();
@@ -26,7 +29,7 @@ pub(super) fn send_wrong_shard(peer: NodeId, response: RangeResponse, context: &
         // Another codeword of the right size.
         1 => {
             let encoding = vec![1; data.len() * committee.shard_threshold()];
-            shard = Shard::new(id, &[encoding], holder, protection, committee);
+            shard = Shard::new(id, &[encoding], holder, verification_mode, committee);
         }
         // Each liar in a column of its own, or all in the same one.
         remainder @ (2 | 3) => {

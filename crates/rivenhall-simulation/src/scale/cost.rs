@@ -12,10 +12,10 @@ pub(super) const BYTE_US: f64 = 0.003;
 const FRAME_US: f64 = 5.0;
 const SIGNATURE_US: f64 = 20.0;
 const DELIVERY_US: f64 = 20.0;
-/// Per chain: decoding and hashing an ack, encoding one, and tallying a new one.
+/// Per chain: decoding and hashing an ack, encoding one, and tracking the votes of a new one.
 const ACK_DECODE_US: f64 = 0.06;
 const ACK_ENCODE_US: f64 = 0.03;
-const ACK_TALLY_US: f64 = 0.09;
+const ACK_VOTE_TRACKING_US: f64 = 0.09;
 /// Per chain: decoding a header, and finding and logging the quorum of a new batch.
 const HEADER_DECODE_US: f64 = 0.03;
 const QUORUM_US: f64 = 0.07;
@@ -83,5 +83,5 @@ pub(super) fn compute_engine_us(
     let node_count = committee.size() as f64;
     batch_count.min(1.0) * size_bytes as f64 * BYTE_US
         + batch_count * (DELIVERY_US + node_count * QUORUM_US)
-        + ack_count * node_count * ACK_TALLY_US
+        + ack_count * node_count * ACK_VOTE_TRACKING_US
 }

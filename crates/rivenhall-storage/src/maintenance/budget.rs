@@ -63,17 +63,17 @@ pub fn compute_min_volume_bytes(budget_bytes: u64) -> u64 {
 /// P7: after the budget is lowered, the reserve may be used up, or too small for the shards of a
 /// segment of the old size. Until the store has shrunk, compaction therefore takes space beyond it.
 #[derive(Clone, Copy)]
-pub(super) struct Overdraft {
+pub(super) struct QuotaOverage {
     /// The end of the segments of the old size.
     last_index: LogIndex,
     /// The size of the largest one, or 0.
     size_bytes: u64,
 }
 
-impl Overdraft {
+impl QuotaOverage {
     /// Returns `None` unless the store was written under a larger budget.
     pub(super) fn find(store: &Store) -> Option<Self> {
-        let (catalog, mut overdraft) = (store.catalog.read(), None::<Self>);
+        let (catalog, mut quota_overage) = (store.catalog.read(), None::<Self>);
         let sealed = catalog.sealed.iter();
         let sealed = sealed.map(|it| (it.first_index, it.progress.last_index, it.segment_bytes));
         let active = (
@@ -84,23 +84,23 @@ impl Overdraft {
         for (first_index, last_index, size_bytes) in sealed.chain([active]) {
             // A single record may exceed any segment size, and the reserve allows for that.
             if first_index < last_index && size_bytes > store.get_segment_bytes() {
-                let size_bytes = overdraft.map_or(0, |it| it.size_bytes).max(size_bytes);
-                overdraft = Some(Self { last_index, size_bytes });
+                let size_bytes = quota_overage.map_or(0, |it| it.size_bytes).max(size_bytes);
+                quota_overage = Some(Self { last_index, size_bytes });
             }
         }
         let is_above_budget = store.files.get_used_bytes() > store.options.disk_budget_bytes;
-        overdraft.or(is_above_budget.then_some(Self { last_index: LogIndex(0), size_bytes: 0 }))
+        quota_overage.or(is_above_budget.then_some(Self { last_index: LogIndex(0), size_bytes: 0 }))
     }
 }
 
 impl Maintainer {
-    /// Ends the overdraft if the store has shrunk to its capacity and its segment size.
-    pub(super) fn end_overdraft(&mut self) -> Result<()> {
+    /// Ends the quota overage if the store has shrunk to its capacity and its segment size.
+    pub(super) fn end_quota_overage(&mut self) -> Result<()> {
         let deleted_index = self.store.catalog.read().manifest.deleted.last_index;
-        if self.overdraft.is_some_and(|it| it.last_index <= deleted_index)
+        if self.quota_overage.is_some_and(|it| it.last_index <= deleted_index)
             && self.measure_disk()?.free_bytes > 0
         {
-            self.overdraft = None;
+            self.quota_overage = None;
         }
         Ok(())
     }
@@ -129,8 +129,10 @@ impl Maintainer {
             capacity_bytes.saturating_sub(RESERVED_CHECKPOINT_COUNT * checkpoint_bytes);
         // P7. After the budget is lowered, a store must write before it can delete.
         if used_bytes <= capacity_bytes {
-            let overdraft_bytes = self.overdraft.map_or(0, |it| it.size_bytes);
-            store.files.set_limit(store.options.disk_budget_bytes.saturating_add(overdraft_bytes));
+            let quota_overage_bytes = self.quota_overage.map_or(0, |it| it.size_bytes);
+            store
+                .files
+                .set_limit(store.options.disk_budget_bytes.saturating_add(quota_overage_bytes));
         }
         let free_bytes =
             capacity_bytes.saturating_sub(used_bytes.saturating_sub(preallocated_bytes));

@@ -14,7 +14,7 @@ use rivenhall_protocol::{Delivery, DiskUsage, Height, NodeId, Position, RangeId}
 
 use super::certificates::CertificateCache;
 use super::encoding::EncodingRound;
-use super::pace::Pace;
+use super::token_bucket::TokenBucket;
 use super::{Maintainer, Step};
 use crate::error::{Result, ignore_lost};
 use crate::shards::{EncodedShard, ShardEntry};
@@ -38,7 +38,7 @@ pub(super) enum Progress {
 
 #[derive(Default)]
 pub(super) struct Compaction {
-    pub(super) pace: Pace,
+    pub(super) token_bucket: TokenBucket,
     pub(super) certificates: CertificateCache,
     unwritten: Vec<EncodedShard>,
     write_due_at: Duration,
@@ -92,15 +92,15 @@ impl Maintainer {
     /// `Done` once the shards of the ranges with these last deliveries are durable.
     fn compact_ranges(&mut self, step: &Step, range_ends: &[Arc<Delivery>]) -> Result<Progress> {
         let remaining_bytes = self.get_buffer_remaining_bytes();
-        let Compaction { pace, certificates, .. } = &mut self.compaction;
+        let Compaction { token_bucket, certificates, .. } = &mut self.compaction;
         let extra_count =
-            if pace.is_urgent() { self.store.options.extra_compaction_threads } else { 0 };
+            if token_bucket.is_urgent() { self.store.options.extra_compaction_threads } else { 0 };
         let EncodingRound { remaining, shards, failure, has_foreign_range, .. } =
             EncodingRound::run(
                 range_ends,
                 step,
                 certificates,
-                pace,
+                token_bucket,
                 remaining_bytes,
                 1 + extra_count,
             );
@@ -176,11 +176,11 @@ impl Maintainer {
         // Smaller shards are how a nearly full node drains. Whole ranges may not free anything.
         let is_shrinking = self.store.committee.shard_threshold() > 1;
         let available_bytes = if is_shrinking { disk.free_bytes } else { get_surplus_bytes(disk) };
-        let may_overdraw = is_shrinking
-            && self.overdraft.is_some()
+        let may_exceed_quota = is_shrinking
+            && self.quota_overage.is_some()
             && self.store.directory.get_available_bytes()?
                 > size_bytes + disk.budget_bytes - disk.capacity_bytes;
-        if !may_overdraw && (disk.free_bytes == 0 || excess_bytes > available_bytes) {
+        if !may_exceed_quota && (disk.free_bytes == 0 || excess_bytes > available_bytes) {
             return Ok(Progress::Blocked);
         } else if excess_bytes > self.compaction.reserved_bytes {
             self.compaction.requested_bytes = excess_bytes;

@@ -7,7 +7,7 @@ use rivenhall_protocol::{Batch, Delivery, Height, RangeId, RangeProof};
 
 use super::Step;
 use super::certificates::CertificateCache;
-use super::pace::Pace;
+use super::token_bucket::TokenBucket;
 use crate::envelope::count_body_bytes;
 use crate::error::{Result, StorageError, ignore_deleted};
 use crate::reader::StoreReader;
@@ -23,7 +23,7 @@ pub(super) struct EncodingRound<'a> {
     pub(super) failure: Option<(RangeId, StorageError)>,
     /// M13: a range is coded for other voters, of which too few hold it.
     pub(super) has_foreign_range: bool,
-    pace: &'a mut Pace,
+    token_bucket: &'a mut TokenBucket,
     /// The round ends when either reaches zero.
     input_allowance_bytes: usize,
     output_allowance_bytes: u64,
@@ -35,7 +35,7 @@ impl<'a> EncodingRound<'a> {
         range_ends: &'a [Arc<Delivery>],
         step: &Step,
         certificates: &CertificateCache,
-        pace: &'a mut Pace,
+        token_bucket: &'a mut TokenBucket,
         output_allowance_bytes: u64,
         thread_count: usize,
     ) -> Self {
@@ -44,7 +44,7 @@ impl<'a> EncodingRound<'a> {
             shards: Vec::new(),
             failure: None,
             has_foreign_range: false,
-            pace,
+            token_bucket,
             input_allowance_bytes: thread_count * MAX_THREAD_BYTES,
             output_allowance_bytes,
         });
@@ -91,12 +91,12 @@ impl<'a> EncodingRound<'a> {
             && !self.has_foreign_range
             && self.input_allowance_bytes > 0
             && self.output_allowance_bytes > 0
-            && self.pace.request_range();
+            && self.token_bucket.request_range();
         if may_continue { self.remaining.split_off_first() } else { None }
     }
 
     fn add_shard(&mut self, shard: EncodedShard, range_bytes: usize) {
-        self.pace.count_range(range_bytes);
+        self.token_bucket.count_range(range_bytes);
         self.input_allowance_bytes = self.input_allowance_bytes.saturating_sub(range_bytes);
         self.output_allowance_bytes =
             self.output_allowance_bytes.saturating_sub(shard.content.len() as u64);

@@ -17,12 +17,12 @@ mod held;
 mod holds;
 mod index_scrub;
 mod metadata_scrub;
-mod pace;
 mod replay_scrub;
 mod retirement;
 mod scrub;
 mod spares;
 mod startup;
+mod token_bucket;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -30,7 +30,7 @@ use std::time::Duration;
 
 use rivenhall_protocol::{DiskUsage, MaintenanceReport, MaintenanceRequest, PeerRelease, Position};
 
-use self::budget::Overdraft;
+use self::budget::QuotaOverage;
 pub(crate) use self::budget::derive_segment_bytes;
 pub use self::budget::{compute_min_volume_bytes, divide_budget};
 use self::checkpoints::Checkpoints;
@@ -98,7 +98,7 @@ pub struct Maintainer {
     blocked_since: Option<(Duration, Position)>,
     next_budget_warning_at: Duration,
     next_release_save_at: Duration,
-    overdraft: Option<Overdraft>,
+    quota_overage: Option<QuotaOverage>,
     /// The file system had no space for the last carry file.
     is_carry_blocked: bool,
     /// G6: the unreferenced space in carry files that is freed before publishes stop.
@@ -133,7 +133,7 @@ impl Maintainer {
             blocked_since: None,
             next_budget_warning_at: Duration::ZERO,
             next_release_save_at: Duration::ZERO,
-            overdraft: Overdraft::find(&store),
+            quota_overage: QuotaOverage::find(&store),
             is_carry_blocked: false,
             carry_garbage_bytes: 0,
             store,
@@ -174,7 +174,7 @@ impl Maintainer {
             }
         }
         self.lower_stable_heights(request);
-        self.end_overdraft()?;
+        self.end_quota_overage()?;
         let step = Step {
             request,
             released: &self.compute_unheld_heights(request),
@@ -193,7 +193,7 @@ impl Maintainer {
             Err(error) if error.is_disk_full() => self.release_spare(&step)?,
             result => result?,
         };
-        report.has_more_work |= is_reclaiming && !self.compaction.pace.is_waiting();
+        report.has_more_work |= is_reclaiming && !self.compaction.token_bucket.is_waiting();
         // G5: a snapshot is stable here only once the consumers have passed it, but no peer needs it.
         let mut unneeded = step.dispensable.clone();
         unneeded.raise_to(&request.released_by_all);
@@ -291,7 +291,11 @@ impl Maintainer {
             ignore_disk_full(self.cursors.save_cursors(&self.store, cursors))?;
         }
         let (disk, initial_bytes) = self.measure_log_limit()?;
-        self.compaction.pace.start_step(step.request.now, disk, self.store.get_segment_bytes());
+        self.compaction.token_bucket.start_step(
+            step.request.now,
+            disk,
+            self.store.get_segment_bytes(),
+        );
         ignore_disk_full(self.seal_damaged_segment())?;
         report.has_more_work |= self.finish_segment()?;
         self.advance_checkpoint(step.request)?;
@@ -324,7 +328,7 @@ impl Maintainer {
             // G4: until the next report, the files of all rounds share the reserve.
             let is_within_reserve =
                 initial_bytes.saturating_sub(limit_bytes) <= self.store.get_segment_bytes() / 2;
-            let is_due = disk.is_under_pressure() && !self.compaction.pace.is_waiting();
+            let is_due = disk.is_under_pressure() && !self.compaction.token_bucket.is_waiting();
             if !(is_due && is_within_reserve && self.reclaim_space(step)?) {
                 break;
             }

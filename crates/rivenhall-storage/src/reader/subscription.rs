@@ -545,10 +545,10 @@ impl Subscription {
             }
         };
         if needs_check && self.is_blocked(delivery, &batch, false)? {
-            return self.show_unblocked(index, visit);
+            return self.emit_unblocked(index, visit);
         }
         self.check_order((index, delivery), batch.header(), tier)?;
-        Ok(self.show_batch(index, delivery.clone(), batch, visit))
+        Ok(self.emit_batch(index, delivery.clone(), batch, visit))
     }
 
     /// Returns false if the read ends.
@@ -563,7 +563,7 @@ impl Subscription {
     }
 
     /// Shows one batch ahead of the blocked delivery at `index`. Returns false if the read ends.
-    fn show_unblocked(&mut self, index: LogIndex, visit: &mut impl BatchVisitor) -> Result<bool> {
+    fn emit_unblocked(&mut self, index: LogIndex, visit: &mut impl BatchVisitor) -> Result<bool> {
         if let Some(step) = self.find_reorder_step() {
             return self.run_search_step(step);
         }
@@ -578,7 +578,7 @@ impl Subscription {
         let Some((delivery, batch)) = self.find_unblocked(&reader)? else {
             return self.extend_reorder_limit().map(|()| true);
         };
-        let continues = self.show_batch(index, Delivery::clone(&delivery).into(), batch, visit);
+        let continues = self.emit_batch(index, Delivery::clone(&delivery).into(), batch, visit);
         let mut originals = std::mem::take(&mut self.seen_originals);
         for delivery in self.foreign_links.iter().chain([&*delivery]) {
             self.add_seen_originals(delivery, &mut originals);
@@ -590,7 +590,7 @@ impl Subscription {
 
     /// Returns false if `visit` ends the read. Messages beyond the end are passed only in the order of
     /// the source, in which the link to an unshown copy is on that copy (see `load_late_copies`).
-    fn show_batch(
+    fn emit_batch(
         &mut self,
         index: LogIndex,
         delivery: Arc<Delivery>,

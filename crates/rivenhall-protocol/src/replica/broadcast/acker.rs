@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::pacer::Pacer;
-use super::tally::Tally;
+use super::vote_tracker::VoteTracker;
 use crate::crypto::SigningKey;
 use crate::replica::outbox::{Outbox, OwnMessage};
 use crate::state::DurableState;
@@ -35,7 +35,7 @@ impl Acker {
         now: Duration,
         pacer: &Pacer,
         key: &SigningKey,
-        tally: &mut Tally,
+        vote_tracker: &mut VoteTracker,
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) {
@@ -55,11 +55,11 @@ impl Acker {
         // A tip that returns to its last acked value after a truncation needs a record too.
         let has_moved = state.extend_acked_tips(
             get_max_cost,
-            |chain, header| tally.has_honest_ack(chain, header),
+            |chain, header| vote_tracker.has_honest_ack(chain, header),
             &mut outbox.counters,
         );
         let mut content = AckContent::new(state);
-        let newest = tally.get_newest_ack(state.node());
+        let newest = vote_tracker.get_newest_ack(state.node());
         let newest = newest.filter(|ack| !has_moved && content.has_same_votes(ack));
         let report = newest.filter(|ack| ack.progress.delivered == content.progress.delivered);
         // C2: a new lag alone is no reason to sign.
@@ -75,8 +75,9 @@ impl Acker {
         if now >= self.timeout {
             content.progress.status.lag_ms = pacer.throttle.get_reported_lag_ms();
             let repeated = current.cloned().map(OwnMessage::RepeatedAck);
-            let message = repeated
-                .unwrap_or_else(|| OwnMessage::Ack(sign_ack(content, key, tally, state, outbox)));
+            let message = repeated.unwrap_or_else(|| {
+                OwnMessage::Ack(sign_ack(content, key, vote_tracker, state, outbox))
+            });
             outbox.push_own_message(message);
             (self.sent_at, self.timeout) = (now, now + REPEAT_INTERVAL);
         }
@@ -121,7 +122,7 @@ impl AckContent {
 fn sign_ack(
     AckContent { epoch, is_final, incarnations, tips, progress }: AckContent,
     key: &SigningKey,
-    tally: &mut Tally,
+    vote_tracker: &mut VoteTracker,
     state: &mut DurableState,
     outbox: &mut Outbox,
 ) -> Arc<VerifiedAck> {
@@ -129,6 +130,6 @@ fn sign_ack(
     let ack = Ack::sign_in_epoch(epoch, state.node(), counter, incarnations, (tips, progress), key);
     let ack = Arc::new(VerifiedAck(ack));
     let index = outbox.append_record(state, Record::Ack(Arc::clone(&ack)));
-    tally.insert_ack(Arc::clone(&ack), Some(index));
+    vote_tracker.insert_ack(Arc::clone(&ack), Some(index));
     ack
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::confirmation_queue::{ConfirmationQueue, ReportedDelivery};
 use super::own_report::OwnReport;
-use super::tally::Tally;
+use super::vote_tracker::VoteTracker;
 use crate::replica::outbox::Outbox;
 use crate::state::DurableState;
 use crate::state::record::{Delivery, Record};
@@ -120,12 +120,13 @@ impl Confirmations {
 pub(in crate::replica) fn confirm_deliveries(
     own_report: OwnReport,
     recent_announcers: &[NodeId],
-    tally: &mut Tally,
+    vote_tracker: &mut VoteTracker,
     state: &mut DurableState,
     outbox: &mut Outbox,
 ) {
     let confirmed = {
-        let mut has_reports = tally.create_report_check(true, own_report, recent_announcers, state);
+        let mut has_reports =
+            vote_tracker.create_report_check(true, own_report, recent_announcers, state);
         outbox.confirmations.queue.take_reported(|chain, (_, height)| has_reports(chain, height))
     };
     if let Some(first_index) = confirmed.iter().map(|it| it.index).min() {
@@ -138,7 +139,7 @@ pub(in crate::replica) fn confirm_deliveries(
         && state.committee().has_early_showing()
         && matches!(own_report, OwnReport::Valid)
     {
-        let has_reports = tally.create_eligible_report_check(recent_announcers, state);
+        let has_reports = vote_tracker.create_eligible_report_check(recent_announcers, state);
         let shown = outbox.confirmations.queue.mark_shown(has_reports);
         if !shown.is_empty() {
             outbox.append_record(state, Record::Showing(list_last_ids(&shown)));

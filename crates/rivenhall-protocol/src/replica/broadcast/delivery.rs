@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::intake::Intake;
 use super::postponement::Postponement;
-use super::tally::Tally;
+use super::vote_tracker::VoteTracker;
 use crate::membership::committee::Committee;
 use crate::replica::epochs::is_stopped_by_seal;
 use crate::replica::outbox::Outbox;
@@ -59,7 +59,7 @@ impl WorkList {
 pub(in crate::replica) struct Pipeline<'a> {
     pub(crate) now: Duration,
     pub(crate) intake: &'a mut Intake,
-    pub(crate) tally: &'a mut Tally,
+    pub(crate) vote_tracker: &'a mut VoteTracker,
     pub(crate) postponement: &'a mut Postponement,
     pub(crate) batcher: &'a mut Batcher,
     pub(crate) peers: &'a mut Peers,
@@ -73,7 +73,7 @@ impl Pipeline<'_> {
         let mut has_progressed = true;
         while std::mem::take(&mut has_progressed) {
             let mut chains = std::mem::take(&mut self.outbox.work_list.0);
-            chains.extend(self.tally.take_candidates(announcers, self.state));
+            chains.extend(self.vote_tracker.take_candidates(announcers, self.state));
             for sender in chains {
                 let last_index = self.state.last_index();
                 self.advance_chain(sender, announcers);
@@ -88,10 +88,10 @@ impl Pipeline<'_> {
 
     fn advance_chain(&mut self, sender: NodeId, announcers: &[NodeId]) {
         self.intake.store_batches(sender, self.peers, self.state, self.outbox);
-        self.tally.certify_chain(sender, announcers, self.state, self.outbox);
-        let claims = self.tally.get_claims(sender);
+        self.vote_tracker.certify_chain(sender, announcers, self.state, self.outbox);
+        let claims = self.vote_tracker.get_claims(sender);
         while !self.postponement.postpone_delivery(self.now, sender, claims, self.peers, self.state)
-            && !is_stopped_by_seal(sender, self.tally, self.state)
+            && !is_stopped_by_seal(sender, self.vote_tracker, self.state)
             && let Some(delivery) = self.state.prepare_delivery(sender, &mut self.outbox.counters)
         {
             if let Some(record) = self.state.create_first_confirmation() {

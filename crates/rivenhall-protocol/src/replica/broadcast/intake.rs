@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::lineage::Lineage;
+use super::incarnation_history::IncarnationHistory;
 use crate::membership::committee::Committee;
 use crate::replica::memory_scale::{MemoryScale, REORDER_BUDGET_BYTES, REORDER_RESERVE_BYTES};
 use crate::replica::outbox::Outbox;
@@ -55,7 +55,7 @@ pub(crate) struct Intake {
     buffers: Vec<ReorderBuffer>,
     max_buffer_bytes: usize,
     memory_scale: MemoryScale,
-    lineages: Vec<Lineage>,
+    incarnation_histories: Vec<IncarnationHistory>,
 }
 
 impl Intake {
@@ -64,7 +64,7 @@ impl Intake {
             .min(MAX_REORDER_BYTES_PER_NODE);
         Self {
             buffers: vec![ReorderBuffer::default(); committee.size()],
-            lineages: vec![Lineage::default(); committee.size()],
+            incarnation_histories: vec![IncarnationHistory::default(); committee.size()],
             max_buffer_bytes: share_bytes.max(committee.limits().max_batch_bytes),
             memory_scale,
         }
@@ -72,18 +72,18 @@ impl Intake {
 
     pub(crate) fn handle_committee(&mut self, committee: &Committee) {
         self.buffers.resize_with(committee.size(), ReorderBuffer::default);
-        self.lineages.resize_with(committee.size(), Lineage::default);
+        self.incarnation_histories.resize_with(committee.size(), IncarnationHistory::default);
         self.max_buffer_bytes = Self::new(committee, self.memory_scale).max_buffer_bytes;
     }
 
-    pub(crate) fn lineages(&self) -> &[Lineage] {
-        &self.lineages
+    pub(crate) fn incarnation_histories(&self) -> &[IncarnationHistory] {
+        &self.incarnation_histories
     }
 
     /// Forgets the buffered batches and the openings of `chain`, which can be fetched again.
     pub(crate) fn reset_chain(&mut self, chain: NodeId) {
         self.buffers[chain.index()] = ReorderBuffer::default();
-        self.lineages[chain.index()] = Lineage::default();
+        self.incarnation_histories[chain.index()] = IncarnationHistory::default();
     }
 
     pub(crate) fn count_buffered(&self, sender: NodeId) -> usize {
@@ -143,16 +143,16 @@ impl Intake {
         let chain = state.get_chain(header.sender);
         let max_bytes = self.get_buffer_limit(header.sender, batch.weight_bytes());
         let buffer = &mut self.buffers[header.sender.index()];
-        let lineage = &mut self.lineages[header.sender.index()];
+        let incarnation_history = &mut self.incarnation_histories[header.sender.index()];
         let evidence = (chain.find_equivocation(&header))
-            .or_else(|| lineage.find_equivocation(&header))
+            .or_else(|| incarnation_history.find_equivocation(&header))
             .or_else(|| {
                 Evidence::new(buffer.batches.get(&header.height)?.signed_header(), &header)
             });
-        let is_abandoned = lineage.is_abandoned(&header, chain);
+        let is_abandoned = incarnation_history.is_abandoned(&header, chain);
         if let Some(opening) = batch.opening.as_ref().filter(|_| !is_abandoned) {
             let max_count = state.committee().max_pending_batches() + Committee::MAX_OPENING_COUNT;
-            lineage.insert_opening(&header, opening, max_count);
+            incarnation_history.insert_opening(&header, opening, max_count);
             drop_superseded_batches(opening, &header, state, outbox);
         }
         let distance = header.height.count_above(state.get_chain(header.sender).stored_height());
@@ -190,7 +190,7 @@ impl Intake {
             && !misstates_parent(&batch, chain)
             // M8: it may have been buffered before the approval.
             && !state.is_opening_revoked(batch.header())
-            && !self.lineages[sender.index()].is_abandoned(batch.header(), chain)
+            && !self.incarnation_histories[sender.index()].is_abandoned(batch.header(), chain)
         {
             if batch.header().validate_link(chain.stored_header()).is_err() {
                 outbox.counters.increment(Counter::LinkRejected);

@@ -177,7 +177,7 @@ impl Pacer {
     }
 
     /// `excess_ms` is this node's round trip to a quorum, less the median node's.
-    pub(crate) fn handle_remoteness(&mut self, excess_ms: i32, is_overloaded: bool) {
+    pub(crate) fn handle_relative_quorum_latency(&mut self, excess_ms: i32, is_overloaded: bool) {
         if self.settings.batch_interval.or(self.settings.ack_interval).is_some() {
             return;
         }
@@ -296,7 +296,7 @@ mod tests {
         let get_intervals_ms = |ack_count, excess_ms, is_overloaded| {
             let mut pacer = Pacer::new(Settings::default(), 64);
             (0..ack_count).for_each(|_| pacer.handle_own_ack(Duration::ZERO));
-            pacer.handle_remoteness(excess_ms, is_overloaded);
+            pacer.handle_relative_quorum_latency(excess_ms, is_overloaded);
             [pacer.batch_interval(), pacer.ack_interval()].map(|interval| interval.as_millis())
         };
         assert_eq!(
@@ -348,7 +348,7 @@ mod tests {
         assert_eq!(pacer.input_poll_interval(), None);
         (0..9).for_each(|_| pacer.handle_own_ack(Duration::ZERO));
         assert_eq!(pacer.input_poll_interval(), Some(Duration::from_millis(6)));
-        pacer.handle_remoteness(54, false);
+        pacer.handle_relative_quorum_latency(54, false);
         assert_eq!(pacer.input_poll_interval(), None);
     }
 

@@ -50,7 +50,7 @@ pub(super) struct AckPuller {
 }
 
 fn is_missing(signer: NodeId, version: AckVersion, view: View) -> bool {
-    view.tally.get_newest_version(signer) < Some(version)
+    view.vote_tracker.get_newest_version(signer) < Some(version)
 }
 
 impl AckPuller {

@@ -39,10 +39,10 @@ impl Backlog {
             / self.get_known_height(chain).count_above(delivered_height).max(1)
     }
 
-    pub(super) fn scan_claims(&mut self, View { now, state, tally, timing, .. }: View) {
+    pub(super) fn scan_claims(&mut self, View { now, state, vote_tracker, timing, .. }: View) {
         let committee = state.committee();
         self.known_position =
-            committee.node_ids().map(|it| tally.compute_known_height(it)).collect();
+            committee.node_ids().map(|it| vote_tracker.compute_known_height(it)).collect();
         let interval = SAMPLE_INTERVAL.max(self.lag / SAMPLES_PER_LAG);
         if self.samples.back().is_none_or(|&(time, _)| now >= time + interval) {
             self.samples.push_back((now, self.known_position.clone()));

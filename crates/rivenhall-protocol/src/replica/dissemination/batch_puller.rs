@@ -263,7 +263,7 @@ impl BatchPuller {
             return false;
         }
         let find_other_tip = |peer: NodeId| {
-            let tip = view.tally.get_newest_ack(peer)?.get_tip(chain_id);
+            let tip = view.vote_tracker.get_newest_ack(peer)?.get_tip(chain_id);
             let is_different = match chain.get_pending(tip.height) {
                 Some(batch) => batch.header.tip() != tip,
                 None => chain

@@ -48,7 +48,8 @@ pub(super) struct CertificateFetcher {
 fn is_awaiting_batches(chain_id: NodeId, view: View) -> bool {
     let chain = view.state.get_chain(chain_id);
     let (stored_height, certified_height) = (chain.stored_height(), chain.certified_height());
-    let ackers = view.tally.get_claims(chain_id).acked.iter().filter(|&&it| it > stored_height);
+    let ackers =
+        view.vote_tracker.get_claims(chain_id).acked.iter().filter(|&&it| it > stored_height);
     certified_height > stored_height
         || (certified_height == stored_height && ackers.count() >= view.state.committee().quorum())
 }
@@ -94,7 +95,7 @@ impl CertificateFetcher {
         let View { now, state, peers, timing, .. } = view;
         let ChainState { gap, requests, backoffs } = &mut self.chains[chain_id.index()];
         let (chain, claims) =
-            (state.get_chain(chain_id), view.tally.get_claims(chain_id).delivered);
+            (state.get_chain(chain_id), view.vote_tracker.get_claims(chain_id).delivered);
         let height = chain.certified_height();
         let holders = peers.connected_ids().filter(|peer| claims[peer.index()] > height);
         let is_claimed = claims.iter().any(|&claim| claim > height)

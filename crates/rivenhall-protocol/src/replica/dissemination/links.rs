@@ -276,7 +276,7 @@ impl Links {
             echo: write.echo,
             load: self.own_load,
             write_interval_ms: self.write_interval.as_millis() as u16,
-            quorum_round_trip_ms: peers.remoteness.quorum_round_trip_ms,
+            quorum_round_trip_ms: peers.relative_quorum_latency.quorum_round_trip_ms,
             batches: write.announced_batches,
             acks: write.announced_acks.into_iter().collect(),
             ack_requests: write.ack_requests.into_iter().collect(),

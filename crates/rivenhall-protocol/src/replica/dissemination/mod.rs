@@ -205,7 +205,8 @@ impl Disseminator {
                 || (view.peers.topology.is_link(peer) && pull.is_none()))
     }
 
-    /// Takes a peer's ack after the tally has. `is_new` is whether it is its signer's newest.
+    /// Takes a peer's ack after the vote tracker has. `is_new` is whether it is its signer's
+    /// newest.
     pub(super) fn handle_ack(
         &mut self,
         peer: NodeId,
@@ -324,7 +325,7 @@ impl Disseminator {
         let Some(has_progressed) = has_progressed else { return };
         // G2: an honest peer sends nothing of what it has delivered if it holds only a shard.
         if !has_progressed
-            && view.tally.get_claims(fetch.chain).delivered[peer.index()] >= fetch.first
+            && view.vote_tracker.get_claims(fetch.chain).delivered[peer.index()] >= fetch.first
         {
             ranges.start_stream(fetch.chain, true, backlog, view);
         }
@@ -475,7 +476,7 @@ impl Disseminator {
     /// Sends the versions of all acks to the partners, and to the next peer of the rotating link.
     fn announce_acks(&mut self, view: View) {
         let (committee, own_node) = (view.state.committee(), view.state.node());
-        let get_version = |signer| Some((signer, view.tally.get_newest_version(signer)?));
+        let get_version = |signer| Some((signer, view.vote_tracker.get_newest_version(signer)?));
         // A congested node sends these, and gets its partners', less often.
         let is_due =
             |load| load == NodeLoad::Normal || self.round_index.is_multiple_of(ROUNDS_PER_ROTATION);

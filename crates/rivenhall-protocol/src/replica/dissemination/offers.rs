@@ -36,7 +36,7 @@ pub(super) struct Offers {
 }
 
 fn get_claim(chain: NodeId, peer: NodeId, view: View) -> Height {
-    let claims = view.tally.get_claims(chain);
+    let claims = view.vote_tracker.get_claims(chain);
     claims.acked[peer.index()].max(claims.delivered[peer.index()])
 }
 

@@ -43,7 +43,8 @@ impl Item<'_> {
     /// Whether the ack of `peer` shows that it has this batch.
     fn is_acked_by(self, peer: NodeId, view: View) -> bool {
         matches!(self, Self::Batch(batch)
-            if view.tally.get_claims(batch.header().sender).acked[peer.index()] >= batch.header().height)
+            if view.vote_tracker.get_claims(batch.header().sender).acked[peer.index()]
+                >= batch.header().height)
     }
 }
 

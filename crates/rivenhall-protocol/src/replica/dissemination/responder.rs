@@ -91,7 +91,9 @@ pub(super) fn answer_ack_requests(
     view: View,
     outbox: &mut Outbox,
 ) {
-    for ack in signers.iter().filter_map(|&signer| view.tally.get_newest_ack(signer)).cloned() {
+    for ack in
+        signers.iter().filter_map(|&signer| view.vote_tracker.get_newest_ack(signer)).cloned()
+    {
         if ack.signer() == view.state.node() {
             outbox.push_output(Output::Send(peer, Outgoing::Message(PeerMessage::Ack(ack))));
         } else {

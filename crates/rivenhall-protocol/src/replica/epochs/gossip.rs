@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::voting::{append_succession, record_ballot};
-use crate::replica::broadcast::tally::Tally;
+use crate::replica::broadcast::vote_tracker::VoteTracker;
 use crate::replica::outbox::Outbox;
 use crate::replica::peers::Peers;
 use crate::state::DurableState;
@@ -62,7 +62,7 @@ impl Gossip {
         now: Duration,
         peer: NodeId,
         message: &GovernanceMessage,
-        tally: &Tally,
+        vote_tracker: &VoteTracker,
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) {
@@ -86,7 +86,7 @@ impl Gossip {
             }
             &GovernanceMessage::Request { epoch } => {
                 if self.responses.admit_message(now, peer, epoch, RESPONSE_INTERVAL) {
-                    send_response(peer, epoch, tally, state, outbox);
+                    send_response(peer, epoch, vote_tracker, state, outbox);
                 }
             }
             GovernanceMessage::LaterEpoch => self.request_state(now, peer, state, outbox),
@@ -173,7 +173,7 @@ pub(in crate::replica) fn send_request(peer: NodeId, state: &DurableState, outbo
 fn send_response(
     peer: NodeId,
     epoch: u64,
-    tally: &Tally,
+    vote_tracker: &VoteTracker,
     state: &DurableState,
     outbox: &mut Outbox,
 ) {
@@ -181,7 +181,7 @@ fn send_response(
         return send_message(peer, GovernanceMessage::Succession(succession.clone()), outbox);
     }
     send_ballots(peer, state, outbox);
-    if let Some(ack) = tally.get_newest_ack(state.node()) {
+    if let Some(ack) = vote_tracker.get_newest_ack(state.node()) {
         outbox.push_output(Output::Send(peer, Outgoing::Message(PeerMessage::Ack(ack.clone()))));
     }
 }

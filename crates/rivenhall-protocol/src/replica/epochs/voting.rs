@@ -8,7 +8,7 @@ use crate::membership::committee::Committee;
 use crate::membership::error::GovernanceError;
 use crate::membership::report::{GovernanceReport, ProposalProof};
 use crate::membership::succession::{Acceptance, Justification, Succession, Vote};
-use crate::replica::broadcast::tally::Tally;
+use crate::replica::broadcast::vote_tracker::VoteTracker;
 use crate::replica::outbox::Outbox;
 use crate::replica::peers::Peers;
 use crate::replica::recovery::is_reply;
@@ -75,16 +75,16 @@ pub(in crate::replica) fn submit_ballots(
     Ok(())
 }
 
-type Observations<'a> = (&'a Tally, &'a Peers, &'a DurableState);
+type Observations<'a> = (&'a VoteTracker, &'a Peers, &'a DurableState);
 
 /// M3. Requires that the node may sign (S2), and is current (C1).
 pub(in crate::replica) fn advance_vote(
-    tally: &Tally,
+    vote_tracker: &VoteTracker,
     peers: &Peers,
     state: &mut DurableState,
     outbox: &mut Outbox,
 ) {
-    lower_adopted_attempt(tally, state, outbox);
+    lower_adopted_attempt(vote_tracker, state, outbox);
     let (governance, vote) = (state.governance(), state.governance().get_vote());
     if !state.has_epoch_ended()
         && state.is_voter()
@@ -92,7 +92,7 @@ pub(in crate::replica) fn advance_vote(
         && vote.acceptance.is_none_or(|it| it.attempt < vote.attempt || it.is_adopted())
         && governance
             .get_approved_change()
-            .is_some_and(|it| list_awaited_nodes(it, (tally, peers, state)).is_empty())
+            .is_some_and(|it| list_awaited_nodes(it, (vote_tracker, peers, state)).is_empty())
     {
         append_record(GovernanceRecord::Accept, state, outbox);
     }
@@ -100,13 +100,18 @@ pub(in crate::replica) fn advance_vote(
 
 /// M10: any `q` replies could have ended the recovery. A liar's invented acceptance would otherwise make
 /// every later attempt repeat a change that no node may accept.
-fn lower_adopted_attempt(tally: &Tally, state: &mut DurableState, outbox: &mut Outbox) {
+fn lower_adopted_attempt(
+    vote_tracker: &VoteTracker,
+    state: &mut DurableState,
+    outbox: &mut Outbox,
+) {
     let Some(adopted) = state.governance().get_vote().acceptance.filter(Acceptance::is_adopted)
     else {
         return;
     };
-    let acks =
-        list_current_acks(tally, state, |vote| vote.get_accepted_attempt() < Some(adopted.attempt));
+    let acks = list_current_acks(vote_tracker, state, |vote| {
+        vote.get_accepted_attempt() < Some(adopted.attempt)
+    });
     let replies = acks.filter(|ack| ack.signer() != state.node() && is_reply(ack, state));
     let attempts = Vec::from_iter(replies.map(|it| it.progress.status.vote.get_accepted_attempt()));
     if attempts.len() >= state.committee().quorum() {
@@ -146,8 +151,8 @@ fn list_awaited_nodes(change: &Change, view @ (_, _, state): Observations) -> BT
 
 /// M8: whether `voter` has delivered every batch that an earlier epoch has certified, and holds and records no
 /// statement of a removed key. So it can endorse those batches, and its acks can be covered without such statements.
-fn is_ready_to_retire(voter: NodeId, (tally, _, state): Observations) -> bool {
-    find_intact_ack(voter, tally, state).is_some_and(|ack| has_stopped(ack, state))
+fn is_ready_to_retire(voter: NodeId, (vote_tracker, _, state): Observations) -> bool {
+    find_intact_ack(voter, vote_tracker, state).is_some_and(|ack| has_stopped(ack, state))
 }
 
 /// M8, M9: whether `ack` says that its signer has stopped for the approved change.
@@ -157,13 +162,17 @@ fn has_stopped(ack: &Ack, state: &DurableState) -> bool {
 }
 
 /// The newest ack of `node`, unless this node knows that its disk is lost (B8).
-fn find_intact_ack<'a>(node: NodeId, tally: &'a Tally, state: &DurableState) -> Option<&'a Ack> {
-    let ack = &tally.get_newest_ack(node)?.0;
+fn find_intact_ack<'a>(
+    node: NodeId,
+    vote_tracker: &'a VoteTracker,
+    state: &DurableState,
+) -> Option<&'a Ack> {
+    let ack = &vote_tracker.get_newest_ack(node)?.0;
     (ack.statement.version().0 >= state.get_incarnation(node)).then_some(ack)
 }
 
-fn is_available(node: NodeId, (tally, peers, state): Observations) -> bool {
-    let is_in_epoch = find_intact_ack(node, tally, state)
+fn is_available(node: NodeId, (vote_tracker, peers, state): Observations) -> bool {
+    let is_in_epoch = find_intact_ack(node, vote_tracker, state)
         .is_some_and(|it| it.statement.epoch == state.committee().epoch());
     node == state.node() || (is_in_epoch && peers[node].is_connected && !peers[node].is_lagging)
 }
@@ -175,12 +184,12 @@ fn is_within_seal(
     voter: NodeId,
     seal: &Seal,
     present: &[NodeId],
-    (tally, _, state): Observations,
+    (vote_tracker, _, state): Observations,
 ) -> bool {
     if voter == state.node() && state.get_chain(seal.chain).delivered_tip() != seal.end {
         return false;
     }
-    tally.get_newest_ack(voter).is_some_and(|ack| {
+    vote_tracker.get_newest_ack(voter).is_some_and(|ack| {
         has_stopped(ack, state)
             && state.has_same_incarnations(&ack.statement, present.iter().copied())
             && ack.progress.delivered[seal.chain] <= seal.end.height
@@ -192,12 +201,13 @@ fn is_within_seal(
 /// entered the seal's epoch has promised nothing, and may need that batch to enter (M6).
 pub(in crate::replica) fn is_stopped_by_seal(
     chain: NodeId,
-    tally: &Tally,
+    vote_tracker: &VoteTracker,
     state: &DurableState,
 ) -> bool {
     state.governance().list_approved_seals().iter().any(|seal| {
         let (committee, height) = (state.committee(), state.get_chain(chain).delivered_height());
-        let acks = committee.voter_ids().filter_map(|voter| find_intact_ack(voter, tally, state));
+        let acks =
+            committee.voter_ids().filter_map(|voter| find_intact_ack(voter, vote_tracker, state));
         seal.chain == chain
             && !state.has_epoch_ended()
             && height >= seal.end.height
@@ -209,11 +219,12 @@ pub(in crate::replica) fn is_stopped_by_seal(
 /// Each voter's newest ack, if it is of the latest epoch and its vote satisfies `predicate`. Together
 /// they satisfy B8.
 fn list_current_acks<'a>(
-    tally: &'a Tally,
+    vote_tracker: &'a VoteTracker,
     state: &'a DurableState,
     predicate: impl Fn(Vote) -> bool,
 ) -> impl Iterator<Item = &'a Ack> {
-    let acks = state.committee().node_ids().filter_map(|node| Some(&tally.get_newest_ack(node)?.0));
+    let acks =
+        state.committee().node_ids().filter_map(|node| Some(&vote_tracker.get_newest_ack(node)?.0));
     acks.filter(move |ack| {
         predicate(ack.progress.status.vote)
             && state.is_current(&ack.statement)
@@ -222,24 +233,24 @@ fn list_current_acks<'a>(
 }
 
 fn find_quorum(
-    tally: &Tally,
+    vote_tracker: &VoteTracker,
     state: &DurableState,
     predicate: impl Fn(Vote) -> bool,
 ) -> Option<Vec<StatusProof>> {
     let quorum = state.committee().quorum();
-    let acks = Vec::from_iter(list_current_acks(tally, state, predicate).take(quorum));
+    let acks = Vec::from_iter(list_current_acks(vote_tracker, state, predicate).take(quorum));
     (acks.len() == quorum).then(|| acks.into_iter().map(StatusProof::new).collect())
 }
 
 /// M3. A node that only recovers may assemble it too.
 pub(in crate::replica) fn assemble_succession(
-    tally: &Tally,
+    vote_tracker: &VoteTracker,
     state: &mut DurableState,
     outbox: &mut Outbox,
 ) {
     let governance = state.governance();
     if let Some(acceptance) = governance.get_approved_acceptance(state.committee())
-        && let Some(acks) = find_quorum(tally, state, |vote| vote.accepts(acceptance))
+        && let Some(acks) = find_quorum(vote_tracker, state, |vote| vote.accepts(acceptance))
         && let Some(change) = governance.approved.as_ref().and_then(|it| it.proposal.change.clone())
     {
         let succession = Succession { attempt: acceptance.attempt, change, acks };
@@ -248,7 +259,7 @@ pub(in crate::replica) fn assemble_succession(
 }
 
 /// M4: prefers acks without any acceptance, which leave the firms a free choice.
-fn find_justification(tally: &Tally, state: &DurableState) -> Option<Justification> {
+fn find_justification(vote_tracker: &VoteTracker, state: &DurableState) -> Option<Justification> {
     let (governance, attempt) = (state.governance(), state.governance().get_attempt());
     let earlier = governance.approved.as_ref().filter(|it| it.proposal.attempt < attempt);
     [None, earlier].into_iter().filter(|_| attempt > 0).find_map(|approved| {
@@ -256,7 +267,7 @@ fn find_justification(tally: &Tally, state: &DurableState) -> Option<Justificati
         let is_report =
             |vote: Vote| vote.attempt == attempt && vote.has_no_acceptance_after(max_attempt);
         Some(Justification {
-            acks: find_quorum(tally, state, is_report)?,
+            acks: find_quorum(vote_tracker, state, is_report)?,
             approved: approved.cloned(),
         })
     })
@@ -273,18 +284,19 @@ fn is_closing(chain: NodeId, state: &DurableState) -> bool {
 
 pub(in crate::replica) fn create_report(
     shard_awaiting_nodes: Vec<NodeId>,
-    view @ (tally, _, state): Observations,
+    view @ (vote_tracker, _, state): Observations,
 ) -> GovernanceReport {
     let (governance, committee) = (state.governance(), state.committee());
     let acceptance = governance.get_approved_acceptance(committee);
-    let acceptors =
-        list_current_acks(tally, state, |vote| acceptance.is_some_and(|it| vote.accepts(it)));
+    let acceptors = list_current_acks(vote_tracker, state, |vote| {
+        acceptance.is_some_and(|it| vote.accepts(it))
+    });
     GovernanceReport {
         epoch: state.entered_committee().epoch(),
         attempt: governance.get_attempt(),
         proof: ProposalProof {
             successions: committee.list_successions(),
-            justification: find_justification(tally, state),
+            justification: find_justification(vote_tracker, state),
         },
         ballots: state.list_open_ballots().cloned().collect(),
         acceptors: acceptors.map(Ack::signer).collect(),

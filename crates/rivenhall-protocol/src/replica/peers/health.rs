@@ -5,17 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::{MAX_ROUND_TRIP, Peers};
-use crate::replica::broadcast::tally::Tally;
+use crate::replica::broadcast::vote_tracker::VoteTracker;
 use crate::types::ack::VerifiedAck;
 use crate::types::ids::{Height, NodeId};
 
 impl Peers {
-    pub(super) fn check_health(&mut self, now: Duration, tally: &Tally) {
+    pub(super) fn check_health(&mut self, now: Duration, vote_tracker: &VoteTracker) {
         let max_age = 2 * (MAX_ROUND_TRIP + self.get_failure_timeout());
-        self.own_acks.insert_ack(now, tally.get_newest_ack(self.topology.own_node), max_age);
+        self.own_acks.insert_ack(now, vote_tracker.get_newest_ack(self.topology.own_node), max_age);
         for signer in (0..self.entries.len() as u16).map(NodeId) {
-            if tally.get_newest_version(signer).is_some() {
-                self.check_signer(now, signer, tally.get_acked_heights(signer));
+            if vote_tracker.get_newest_version(signer).is_some() {
+                self.check_signer(now, signer, vote_tracker.get_acked_heights(signer));
             }
         }
     }

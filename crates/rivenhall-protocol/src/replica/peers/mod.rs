@@ -2,7 +2,7 @@
 
 mod health;
 mod input_delay;
-mod remoteness;
+mod relative_quorum_latency;
 mod topology;
 
 use std::collections::BTreeMap;
@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use self::health::OwnAcks;
 use self::input_delay::InputDelayMeter;
-use self::remoteness::Remoteness;
+use self::relative_quorum_latency::RelativeQuorumLatency;
 pub(super) use self::topology::Topology;
-use super::broadcast::tally::Tally;
+use super::broadcast::vote_tracker::VoteTracker;
 use super::outbox::Outbox;
 use super::timing::{MAX_JITTER, MAX_ROUND_TRIP, TimingConfig};
 use crate::membership::committee::Committee;
@@ -56,7 +56,7 @@ pub(super) struct Peer {
 #[derive(Clone, Debug)]
 pub(super) struct Peers {
     pub(super) topology: Topology,
-    pub(super) remoteness: Remoteness,
+    pub(super) relative_quorum_latency: RelativeQuorumLatency,
     /// Indexed by node. This node's own entry is never connected.
     entries: Vec<Peer>,
     own_acks: OwnAcks,
@@ -73,7 +73,7 @@ impl Peers {
     pub(super) fn new(topology: Topology, committee: &Committee) -> Self {
         Self {
             topology,
-            remoteness: Remoteness::new(committee.quorum()),
+            relative_quorum_latency: RelativeQuorumLatency::new(committee.quorum()),
             entries: vec![Peer::default(); committee.size()],
             own_acks: OwnAcks::new(committee.max_faulty()),
             input_delay_meter: InputDelayMeter::new(committee.limits()),
@@ -89,7 +89,7 @@ impl Peers {
     pub(super) fn handle_committee(&mut self, regions: Vec<String>, committee: &Committee) -> bool {
         self.entries.resize_with(committee.size(), Peer::default);
         committee.node_ids().for_each(|node| self[node].is_voter = committee.is_voter(node));
-        self.remoteness = Remoteness::new(committee.quorum());
+        self.relative_quorum_latency = RelativeQuorumLatency::new(committee.quorum());
         self.own_acks = OwnAcks::new(committee.max_faulty());
         let topology = Topology::new(self.topology.own_node, committee, &regions);
         std::mem::replace(&mut self.topology, topology) != self.topology
@@ -166,7 +166,7 @@ impl Peers {
         &mut self,
         now: Duration,
         timing: &TimingConfig,
-        tally: &Tally,
+        vote_tracker: &VoteTracker,
         outbox: &mut Outbox,
     ) {
         self.stall_timeout = timing.stall_timeout;
@@ -189,8 +189,8 @@ impl Peers {
         }
         outbox.counters.check(!self.is_congested(), Counter::Congested);
         if self.topology.has_relays {
-            self.check_health(now, tally);
-            self.remoteness.advance(now, &self.entries);
+            self.check_health(now, vote_tracker);
+            self.relative_quorum_latency.advance(now, &self.entries);
         }
     }
 }

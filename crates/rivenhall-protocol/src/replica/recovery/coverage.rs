@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::QUERY_INTERVAL;
 use super::exchange::{Exchange, send_message};
-use crate::replica::broadcast::lineage::Lineage;
+use crate::replica::broadcast::incarnation_history::IncarnationHistory;
 use crate::replica::epochs::send_request;
 use crate::replica::outbox::Outbox;
 use crate::state::DurableState;
@@ -71,11 +71,11 @@ impl Reports {
         reports.for_each(|report| report.handle_ancestor(query, tip));
     }
 
-    /// Asks about every report that is not covered. `lineages` is indexed by chain.
+    /// Asks about every report that is not covered. `incarnation_histories` is indexed by chain.
     pub(super) fn send_queries(
         &mut self,
         now: Duration,
-        lineages: &[Lineage],
+        incarnation_histories: &[IncarnationHistory],
         exchange: &mut Exchange,
         state: &DurableState,
         outbox: &mut Outbox,
@@ -85,8 +85,11 @@ impl Reports {
         }
         self.query_at = now + QUERY_INTERVAL;
         // These openings may have arrived before a report, or before a restart.
-        for (chain, lineage) in state.committee().node_ids().zip(lineages) {
-            for (incarnation, parent_slot) in lineage.list_openings(state.get_chain(chain)) {
+        for (chain, incarnation_history) in state.committee().node_ids().zip(incarnation_histories)
+        {
+            for (incarnation, parent_slot) in
+                incarnation_history.list_openings(state.get_chain(chain))
+            {
                 self.handle_opening(chain, incarnation, parent_slot);
             }
         }

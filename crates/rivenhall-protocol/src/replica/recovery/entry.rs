@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use super::coverage::{Reports, covers_entry};
 use super::exchange::Exchange;
-use crate::replica::broadcast::lineage::Lineage;
-use crate::replica::broadcast::tally::Tally;
+use crate::replica::broadcast::incarnation_history::IncarnationHistory;
+use crate::replica::broadcast::vote_tracker::VoteTracker;
 use crate::replica::epochs::send_request;
 use crate::replica::outbox::Outbox;
 use crate::state::record::Record;
@@ -37,7 +37,7 @@ impl Entry {
     pub(super) fn advance(
         &mut self,
         now: Duration,
-        (tally, lineages): (&Tally, &[Lineage]),
+        (vote_tracker, incarnation_histories): (&VoteTracker, &[IncarnationHistory]),
         exchange: &mut Exchange,
         state: &mut DurableState,
         outbox: &mut Outbox,
@@ -52,9 +52,15 @@ impl Entry {
                 // An opening covers every tip of a lower incarnation.
                 self.reports = Reports::default();
             }
-            self.update_reports(tally, state);
+            self.update_reports(vote_tracker, state);
             let Some(acks) = select_acks(self.reports.list_covered(state), state) else {
-                return self.send_requests(now, (tally, lineages), exchange, state, outbox);
+                return self.send_requests(
+                    now,
+                    (vote_tracker, incarnation_histories),
+                    exchange,
+                    state,
+                    outbox,
+                );
             };
             let record =
                 GovernanceRecord::Entry { uncovered_forks: list_uncovered_forks(&acks, state) };
@@ -65,9 +71,10 @@ impl Entry {
         self.request_at = None;
     }
 
-    fn update_reports(&mut self, tally: &Tally, state: &DurableState) {
+    fn update_reports(&mut self, vote_tracker: &VoteTracker, state: &DurableState) {
         let is_usable = |ack: &VerifiedAck| is_usable(ack, state);
-        let acks = state.committee().node_ids().filter_map(|signer| tally.get_newest_ack(signer));
+        let acks =
+            state.committee().node_ids().filter_map(|signer| vote_tracker.get_newest_ack(signer));
         for newest in acks.filter(|ack| has_left_epoch(ack, state)) {
             self.reports.insert_ack(newest, |ack| !is_usable(ack) && is_usable(newest), state);
         }
@@ -76,7 +83,7 @@ impl Entry {
     fn send_requests(
         &mut self,
         now: Duration,
-        (tally, lineages): (&Tally, &[Lineage]),
+        (vote_tracker, incarnation_histories): (&VoteTracker, &[IncarnationHistory]),
         exchange: &mut Exchange,
         state: &DurableState,
         outbox: &mut Outbox,
@@ -86,10 +93,10 @@ impl Entry {
             return;
         }
         self.request_at = Some(next_time);
-        self.reports.send_queries(now, lineages, exchange, state, outbox);
+        self.reports.send_queries(now, incarnation_histories, exchange, state, outbox);
         // The peer responds with its newest ack, or requests the succession.
         for peer in state.committee().node_ids().filter(|&peer| peer != state.node()) {
-            if tally.get_newest_ack(peer).is_none_or(|ack| !is_usable(ack, state)) {
+            if vote_tracker.get_newest_ack(peer).is_none_or(|ack| !is_usable(ack, state)) {
                 send_request(peer, state, outbox);
             }
         }

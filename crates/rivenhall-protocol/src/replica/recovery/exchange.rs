@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::replica::broadcast::tally::Tally;
+use crate::replica::broadcast::vote_tracker::VoteTracker;
 use crate::replica::outbox::Outbox;
 use crate::state::{Chain, DurableState};
 use crate::types::ack::Ack;
@@ -77,7 +77,7 @@ impl Exchange {
         &mut self,
         now: Duration,
         nonce: u128,
-        tally: &Tally,
+        vote_tracker: &VoteTracker,
         state: &DurableState,
         outbox: &mut Outbox,
     ) {
@@ -87,7 +87,7 @@ impl Exchange {
             let asked_count = claimants.partition_point(|&peer| peer <= self.last_claimant);
             claimants.rotate_left(asked_count);
             let is_unproven = |peer: &NodeId| {
-                tally.get_newest_ack(*peer).is_some_and(|ack| has_unproven_claim(ack, state))
+                vote_tracker.get_newest_ack(*peer).is_some_and(|ack| has_unproven_claim(ack, state))
             };
             let count = MIN_CLAIM_REQUEST_COUNT.max(MAX_CLAIM_REQUEST_COUNT / period_factor.pow(2));
             for peer in claimants.into_iter().filter(is_unproven).take(count as usize) {
@@ -172,11 +172,12 @@ fn has_unproven_claim(ack: &Ack, state: &DurableState) -> bool {
 pub(super) fn send_response(
     peer: NodeId,
     nonce: u128,
-    tally: &Tally,
+    vote_tracker: &VoteTracker,
     state: &DurableState,
     outbox: &mut Outbox,
 ) {
-    let acks = [tally.get_newest_ack(peer).map(|ack| &ack.statement), state.get_logged_ack(peer)];
+    let acks =
+        [vote_tracker.get_newest_ack(peer).map(|ack| &ack.statement), state.get_logged_ack(peer)];
     let statements = Arc::new(Statements {
         ack: acks.into_iter().flatten().max_by_key(|ack| ack.version()).cloned(),
         header: state.get_chain(peer).stored_signed_header().cloned(),
@@ -185,7 +186,7 @@ pub(super) fn send_response(
     });
     // S7: only a whole ack shows which chains the peer had stopped reporting eligibly.
     if let Some(ack) =
-        tally.get_newest_ack(peer).filter(|_| state.committee().has_had_early_showing())
+        vote_tracker.get_newest_ack(peer).filter(|_| state.committee().has_had_early_showing())
     {
         outbox.push_output(Output::Send(peer, Outgoing::Message(PeerMessage::Ack(ack.clone()))));
     }

@@ -43,30 +43,30 @@
 //! but each chain keeps space for one batch, and the smallest valid budget holds the superseded
 //! batches of `f` senders.
 
-mod adoption;
 mod announcers;
+mod attempt;
 mod coverage;
 mod entry;
 mod exchange;
-mod settlement;
+mod recovery_barrier;
 mod start_barrier;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use self::adoption::Adoption;
 use self::announcers::Announcers;
+use self::attempt::RecoveryAttempt;
 use self::coverage::Reports;
 pub(super) use self::coverage::is_reply;
 use self::entry::Entry;
 use self::exchange::Exchange;
 pub(super) use self::exchange::{ANNOUNCEMENT_INTERVAL, send_announcement};
-use self::settlement::Settlement;
+use self::recovery_barrier::RecoveryBarrier;
 use self::start_barrier::StartBarrier;
 use super::broadcast::intake::{self, Intake};
 use super::broadcast::own_report::OwnReport;
-use super::broadcast::tally::Tally;
+use super::broadcast::vote_tracker::VoteTracker;
 use super::outbox::Outbox;
 use super::peers::Peers;
 use super::retention::shares::follow_settling_peer;
@@ -97,7 +97,7 @@ const ALL_RESPONSES_TIMEOUT: Duration = Duration::from_secs(2);
 enum Mode {
     /// S2: the peers that have responded since this start.
     Checking(BTreeSet<NodeId>),
-    Recovering(Adoption),
+    Recovering(RecoveryAttempt),
     Signing,
     Halted,
 }
@@ -110,7 +110,7 @@ pub(super) struct Recovery {
     check_deadline: Option<Duration>,
     exchange: Exchange,
     announcers: Announcers,
-    settlement: Settlement,
+    recovery_barrier: RecoveryBarrier,
     entry: Entry,
     /// M8: whether the committee has changed since the last search for one.
     may_have_revoked_statement: bool,
@@ -127,7 +127,7 @@ impl Recovery {
             check_deadline: None,
             exchange: Exchange::default(),
             announcers: Announcers::default(),
-            settlement: Settlement::default(),
+            recovery_barrier: RecoveryBarrier::default(),
             entry: Entry::default(),
             may_have_revoked_statement: false,
             start_barrier: StartBarrier::new(state),
@@ -157,8 +157,8 @@ impl Recovery {
             // M11
             _ if !state.is_voter() => OwnReport::Invalid,
             Mode::Signing => OwnReport::Valid,
-            Mode::Recovering(adoption) => {
-                adoption.last_announced().map_or(OwnReport::Invalid, OwnReport::ValidBesideReplies)
+            Mode::Recovering(attempt) => {
+                attempt.last_announced().map_or(OwnReport::Invalid, OwnReport::ValidBesideReplies)
             }
             Mode::Checking(_) | Mode::Halted => OwnReport::Invalid,
         }
@@ -192,10 +192,9 @@ impl Recovery {
                     required_count: voter_count - own_count,
                 }
             }
-            Mode::Recovering(adoption) => Phase::Recovering {
-                covered_count: adoption.covered_count(),
-                required_count: quorum,
-            },
+            Mode::Recovering(attempt) => {
+                Phase::Recovering { covered_count: attempt.covered_count(), required_count: quorum }
+            }
             Mode::Signing if !state.is_voter() => Phase::Learner,
             Mode::Signing => {
                 // O6
@@ -216,11 +215,13 @@ impl Recovery {
             Mode::Checking(_) => {
                 self.exchange.get_timeout().into_iter().chain(self.check_deadline).min()
             }
-            Mode::Recovering(adoption) => Some(adoption.timeout()),
-            _ => [self.exchange.get_timeout(), self.settlement.timeout(), self.entry.timeout()]
-                .into_iter()
-                .flatten()
-                .min(),
+            Mode::Recovering(attempt) => Some(attempt.timeout()),
+            _ => {
+                [self.exchange.get_timeout(), self.recovery_barrier.timeout(), self.entry.timeout()]
+                    .into_iter()
+                    .flatten()
+                    .min()
+            }
         }
     }
 
@@ -231,7 +232,7 @@ impl Recovery {
 
     fn get_reports(&mut self) -> &mut Reports {
         match &mut self.mode {
-            Mode::Recovering(adoption) => &mut adoption.reports,
+            Mode::Recovering(attempt) => &mut attempt.reports,
             _ => &mut self.entry.reports,
         }
     }
@@ -240,12 +241,18 @@ impl Recovery {
     pub(super) fn advance_entry(
         &mut self,
         now: Duration,
-        (tally, intake): (&Tally, &Intake),
+        (vote_tracker, intake): (&VoteTracker, &Intake),
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) {
         if self.can_sign() {
-            self.entry.advance(now, (tally, intake.lineages()), &mut self.exchange, state, outbox);
+            self.entry.advance(
+                now,
+                (vote_tracker, intake.incarnation_histories()),
+                &mut self.exchange,
+                state,
+                outbox,
+            );
         }
     }
 
@@ -262,7 +269,7 @@ impl Recovery {
         now: Duration,
         peer: NodeId,
         message: RecoveryMessage,
-        tally: &Tally,
+        vote_tracker: &VoteTracker,
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) {
@@ -271,7 +278,7 @@ impl Recovery {
                 // A node repeats its announcement only if it lacks the ack that names it.
                 if announcement.signer() == peer
                     && announcement.incarnation == state.get_recorded_incarnation(&announcement)
-                    && let Some(ack) = tally.get_newest_ack(state.node()).cloned()
+                    && let Some(ack) = vote_tracker.get_newest_ack(state.node()).cloned()
                 {
                     outbox
                         .push_output(Output::Send(peer, Outgoing::Message(PeerMessage::Ack(ack))));
@@ -284,7 +291,7 @@ impl Recovery {
                 }
             }
             RecoveryMessage::Probe(header) => {
-                follow_settling_peer(peer, header.sender, tally, state, outbox);
+                follow_settling_peer(peer, header.sender, vote_tracker, state, outbox);
                 if let Some(evidence) = state.get_chain(header.sender).find_equivocation(&header) {
                     intake::store_evidence(evidence, state, outbox);
                 }
@@ -299,7 +306,7 @@ impl Recovery {
                 self.get_reports().handle_ancestor(peer, query, tip)
             }
             RecoveryMessage::Request { nonce } => {
-                exchange::send_response(peer, nonce, tally, state, outbox);
+                exchange::send_response(peer, nonce, vote_tracker, state, outbox);
                 self.exchange.send_openings(peer, state, outbox);
             }
             RecoveryMessage::Response { nonce, statements } => {
@@ -362,11 +369,11 @@ impl Recovery {
     }
 
     pub(super) fn handle_own_ack(&mut self, ack: &Arc<VerifiedAck>) {
-        self.settlement.handle_own_ack(ack);
+        self.recovery_barrier.handle_own_ack(ack);
     }
 
     pub(super) fn list_warnings(&self) -> impl Iterator<Item = Warning> {
-        self.settlement.warnings.iter().cloned()
+        self.recovery_barrier.warnings.iter().cloned()
     }
 
     /// S7: lets the node publish after `cursor`, although chains are unsettled.
@@ -385,7 +392,7 @@ impl Recovery {
         }
         if state.list_unsettled_chains().any(|chain| state.is_settlement_awaited(chain)) {
             outbox.append_record(state, Record::Recovery(RecoveryRecord::SettlementOverride));
-            self.settlement.request_scan();
+            self.recovery_barrier.request_scan();
         }
         Ok(())
     }
@@ -422,7 +429,7 @@ impl Recovery {
         &mut self,
         now: Duration,
         key: &SigningKey,
-        (peers, tally, intake): (&Peers, &Tally, &Intake),
+        (peers, vote_tracker, intake): (&Peers, &VoteTracker, &Intake),
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) -> Option<SignedAnnouncement> {
@@ -448,7 +455,7 @@ impl Recovery {
         {
             self.handle_lost_statement(state, outbox);
         }
-        let Self { nonce, mode, check_deadline, exchange, announcers, settlement, .. } = self;
+        let Self { nonce, mode, check_deadline, exchange, announcers, recovery_barrier, .. } = self;
         let mut announcement = None;
         announcers.advance(now, state);
         if let Mode::Checking(responders) = mode {
@@ -463,33 +470,43 @@ impl Recovery {
                 let silent_peers = peers.connected_ids().filter(|peer| !responders.contains(peer));
                 silent_peers.for_each(|peer| exchange.schedule_request(peer));
             } else if state.is_recovering() {
-                *mode = Mode::Recovering(Adoption::new(*nonce, state));
+                *mode = Mode::Recovering(RecoveryAttempt::new(*nonce, state));
             } else {
                 *mode = Mode::Signing;
             }
         }
-        if let Mode::Recovering(adoption) = mode
-            && now >= adoption.timeout()
+        if let Mode::Recovering(attempt) = mode
+            && now >= attempt.timeout()
         {
-            announcement = adoption.advance(now, key, settlement, tally, state, outbox);
+            announcement = attempt.advance(now, key, recovery_barrier, vote_tracker, state, outbox);
             if state.is_recovering() {
-                adoption.reports.send_queries(now, intake.lineages(), exchange, state, outbox);
+                attempt.reports.send_queries(
+                    now,
+                    intake.incarnation_histories(),
+                    exchange,
+                    state,
+                    outbox,
+                );
             } else {
                 *mode = Mode::Signing;
             }
         }
         if matches!(mode, Mode::Signing) {
-            settlement.advance(now, tally, state, outbox);
+            recovery_barrier.advance(now, vote_tracker, state, outbox);
         }
         exchange.send_requests(now, *nonce, outbox);
-        exchange.send_claim_requests(now, *nonce, tally, state, outbox);
+        exchange.send_claim_requests(now, *nonce, vote_tracker, state, outbox);
         // M11: a learner opens its chain after its promotion (O6).
         announcement.filter(|_| state.is_voter())
     }
 
     /// `proof` must be verified.
-    pub(super) fn insert_forwarded_release(&mut self, proof: &ReleaseProof, tally: &Tally) {
-        let newest = self.get_newest_release(proof.statement.signer, tally);
+    pub(super) fn insert_forwarded_release(
+        &mut self,
+        proof: &ReleaseProof,
+        vote_tracker: &VoteTracker,
+    ) {
+        let newest = self.get_newest_release(proof.statement.signer, vote_tracker);
         if newest.is_none_or(|(it, _)| it.version() < proof.statement.version()) {
             self.peer_releases.insert(proof.statement.signer, Arc::new(proof.clone()));
         }
@@ -499,9 +516,9 @@ impl Recovery {
     pub(super) fn get_newest_release<'a>(
         &'a self,
         peer: NodeId,
-        tally: &'a Tally,
+        vote_tracker: &'a VoteTracker,
     ) -> Option<(&'a Signed<AckStatement>, &'a Arc<Progress>)> {
-        let ack = tally.get_newest_ack(peer).map(|it| (&it.statement, &it.progress));
+        let ack = vote_tracker.get_newest_ack(peer).map(|it| (&it.statement, &it.progress));
         let proof = self.peer_releases.get(&peer).map(|it| (&it.statement, &it.progress));
         ack.into_iter().chain(proof).max_by_key(|(statement, _)| statement.version())
     }

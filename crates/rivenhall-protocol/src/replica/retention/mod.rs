@@ -4,9 +4,9 @@
 mod absent_releases;
 mod cursors;
 pub(super) mod holders;
-mod overdraft;
 pub(crate) mod planning;
 mod producers;
+mod quota_overage;
 mod releases;
 pub(super) mod shares;
 pub(super) mod space;
@@ -20,7 +20,7 @@ use self::producers::ProducerQuota;
 use self::releases::{PeerProgress, Releases};
 use self::shares::Shares;
 use self::space::DiskSpace;
-use super::broadcast::tally::Tally;
+use super::broadcast::vote_tracker::VoteTracker;
 use super::dissemination::Disseminator;
 use super::outbox::Outbox;
 use super::peers::Peers;
@@ -133,12 +133,12 @@ impl Retention {
         now: Duration,
         (recovery, snapshots, peers): (&Recovery, &Snapshots, &Peers),
         disseminator: &mut Disseminator,
-        tally: &mut Tally,
+        vote_tracker: &mut VoteTracker,
         state: &DurableState,
         outbox: &mut Outbox,
     ) {
-        for (&sender, overdraft) in &mut outbox.space.producer_limited_chains {
-            overdraft.detect_stall(now, sender, tally, state);
+        for (&sender, quota_overage) in &mut outbox.space.producer_limited_chains {
+            quota_overage.detect_stall(now, sender, vote_tracker, state);
         }
         let report = &self.report;
         let interval_bytes =
@@ -152,9 +152,9 @@ impl Retention {
         if self.is_step_running || !is_due {
             return;
         }
-        tally.forget_indexes(state.node(), report.retired_index);
-        let pinned = state.list_pinned_indexes().chain(tally.list_pinned_indexes());
-        let releases = Releases { report, recovery, tally, state };
+        vote_tracker.forget_indexes(state.node(), report.retired_index);
+        let pinned = state.list_pinned_indexes().chain(vote_tracker.list_pinned_indexes());
+        let releases = Releases { report, recovery, vote_tracker, state };
         self.release_fetcher.advance(now, releases, peers, outbox);
         let peer_releases =
             self.peer_progress.update_heights(now, releases, &snapshots.released_by_all);
@@ -182,8 +182,8 @@ impl Retention {
             checkpoint: report.is_checkpoint_due.then(|| state.clone()),
         };
         self.is_step_running = true;
-        self.had_holder_at_request =
-            self.report.awaited.is_some() && !self.list_holders(recovery, tally, state).is_empty();
+        self.had_holder_at_request = self.report.awaited.is_some()
+            && !self.list_holders(recovery, vote_tracker, state).is_empty();
         self.running_reinstatements.append(&mut self.queued_reinstatements);
         outbox.space.start_measurement();
         outbox.push_output(Output::Maintain(Box::new(request)));
@@ -219,7 +219,7 @@ impl Retention {
     pub(super) fn list_holders(
         &self,
         recovery: &Recovery,
-        tally: &Tally,
+        vote_tracker: &VoteTracker,
         state: &DurableState,
     ) -> Vec<Holder> {
         let Self { report, delivery_samples: [overdue, _], .. } = self;
@@ -228,7 +228,7 @@ impl Retention {
             None if overdue.is_within(&report.stable) => return Vec::new(),
             None => overdue,
         };
-        let releases = Releases { report, recovery, tally, state };
+        let releases = Releases { report, recovery, vote_tracker, state };
         let peers = (releases.list_peer_releases())
             .filter(|(_, released)| !awaited.is_within(released))
             .map(|(peer, _)| Holder::Node(peer));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::crypto::signed::Signed;
-use crate::replica::broadcast::tally::{Tally, select_height};
+use crate::replica::broadcast::vote_tracker::{VoteTracker, select_height};
 use crate::replica::recovery::Recovery;
 use crate::state::DurableState;
 use crate::types::ack::{AckStatement, ReleaseProof};
@@ -44,16 +44,16 @@ impl PeerProgress {
             return Vec::new();
         }
         self.holding_peers = holding_peers;
-        let (tally, committee) = (releases.tally, releases.state.committee());
+        let (vote_tracker, committee) = (releases.vote_tracker, releases.state.committee());
         self.next_scan_at = now + committee.scan_interval();
         released_by_all.clone_into(&mut self.released_by_all);
         self.stable = releases.compute_stable_heights(released_by_all);
         [self.quorum_delivered, self.correctable] =
             [committee.quorum(), compute_correction_quorum(committee)]
-                .map(|rank| select_delivered_heights(rank, tally, releases.state));
+                .map(|rank| select_delivered_heights(rank, vote_tracker, releases.state));
         let peers = committee.voter_ids().filter(|&peer| peer != releases.state.node());
         self.reports = peers
-            .filter_map(|peer| Some((peer, tally.get_newest_ack(peer)?.progress.clone())))
+            .filter_map(|peer| Some((peer, vote_tracker.get_newest_ack(peer)?.progress.clone())))
             .collect();
         let get_proof = |node| {
             let (statement, progress) = releases.find_peer_release(node)?;
@@ -68,7 +68,7 @@ impl PeerProgress {
 pub(in crate::replica) struct Releases<'a> {
     pub(crate) report: &'a MaintenanceReport,
     pub(crate) recovery: &'a Recovery,
-    pub(crate) tally: &'a Tally,
+    pub(crate) vote_tracker: &'a VoteTracker,
     pub(crate) state: &'a DurableState,
 }
 
@@ -95,7 +95,7 @@ impl Releases<'_> {
         let required = known.intersection(stable);
         // G1: a peer that has been down since this node's start has no newer statement.
         let saved = peer_releases.get(peer.index()).and_then(|it| it.proof.as_ref());
-        (self.recovery.get_newest_release(peer, self.tally))
+        (self.recovery.get_newest_release(peer, self.vote_tracker))
             .or(saved.map(|it| (&it.statement, &it.progress)))
             .filter(|(_, progress)| required.is_within(&progress.released))
     }
@@ -110,10 +110,16 @@ impl Releases<'_> {
 }
 
 /// G2: what `node_count` nodes report as delivered. A batch's dependencies need not be durable (B12).
-fn select_delivered_heights(node_count: usize, tally: &Tally, state: &DurableState) -> Position {
+fn select_delivered_heights(
+    node_count: usize,
+    vote_tracker: &VoteTracker,
+    state: &DurableState,
+) -> Position {
     let get_report = |node| match node == state.node() {
         true => state.delivered_position(),
-        false => tally.get_newest_ack(node).map_or(Position::ZERO, |ack| &ack.progress.delivered),
+        false => {
+            vote_tracker.get_newest_ack(node).map_or(Position::ZERO, |ack| &ack.progress.delivered)
+        }
     };
     let reports = Vec::from_iter(state.committee().voter_ids().map(get_report));
     let compute_height = |chain| select_height(reports.iter().map(|it| it[chain]), node_count);

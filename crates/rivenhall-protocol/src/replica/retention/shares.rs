@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::membership::committee::Committee;
-use crate::replica::broadcast::tally::{Tally, select_height};
+use crate::replica::broadcast::vote_tracker::{VoteTracker, select_height};
 use crate::replica::outbox::Outbox;
 use crate::replica::peers::Peers;
 use crate::state::DurableState;
@@ -172,14 +172,18 @@ impl Shares {
 }
 
 /// Extends the exhausted allowances to what a quorum has acked without this node.
-pub(crate) fn follow_quorums(tally: &Tally, state: &DurableState, outbox: &mut Outbox) {
+pub(crate) fn follow_quorums(
+    vote_tracker: &VoteTracker,
+    state: &DurableState,
+    outbox: &mut Outbox,
+) {
     let committee = state.committee();
     // A chain with a batch that waits for its allowance is on the work list.
     for sender in outbox.work_list.iter() {
         if let Some(allowance) = outbox.space.allowances.get_mut(sender.index())
             && state.get_chain(sender).stored_bytes() >= allowance.max_stored_bytes
         {
-            let claims = tally.get_claims(sender).acked;
+            let claims = vote_tracker.get_claims(sender).acked;
             let heights = committee.voter_ids().map(|voter| claims[voter.index()]);
             allowance.quorum_height = select_height(heights, committee.quorum());
         }
@@ -191,12 +195,12 @@ pub(crate) fn follow_quorums(tally: &Tally, state: &DurableState, outbox: &mut O
 pub(crate) fn follow_settling_peer(
     peer: NodeId,
     sender: NodeId,
-    tally: &Tally,
+    vote_tracker: &VoteTracker,
     state: &DurableState,
     outbox: &mut Outbox,
 ) {
     if state.committee().is_voter(peer) && !state.committee().get_firm_of(sender).contains(&peer) {
-        let claim = tally.get_claims(sender).acked[peer.index()];
+        let claim = vote_tracker.get_claims(sender).acked[peer.index()];
         let height = outbox.space.settling_heights.entry(sender).or_default();
         *height = claim.min(state.get_max_pending_height(sender)).max(*height);
     }

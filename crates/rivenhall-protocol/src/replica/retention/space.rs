@@ -13,7 +13,7 @@
 
 use std::collections::BTreeMap;
 
-use super::overdraft::ProducerOverdraft;
+use super::quota_overage::ProducerQuotaOverage;
 use super::shares::{ChainAllowance, RESERVE_DIVISOR};
 use crate::membership::committee::Committee;
 use crate::membership::limits::Limits;
@@ -189,8 +189,8 @@ pub(crate) struct DiskSpace {
     usage: DiskUsage,
     /// The records after the maintenance request that is outstanding or was answered last.
     unmeasured_bytes: u64,
-    /// D4: the chains of which this node acks no new producer, other than as an overdraft.
-    pub(super) producer_limited_chains: BTreeMap<NodeId, ProducerOverdraft>,
+    /// D4: the chains of which this node acks no new producer, other than as a quota overage.
+    pub(super) producer_limited_chains: BTreeMap<NodeId, ProducerQuotaOverage>,
     /// G6: by chain. Empty before the first measurement.
     pub(super) allowances: Vec<ChainAllowance>,
     /// S5: by chain, the height that a settling peer waits for.
@@ -247,23 +247,23 @@ impl DiskSpace {
     pub(crate) fn limit_producers(&mut self, state: &DurableState) {
         let (committee, counts) = (state.committee(), state.list_producer_counts());
         let limit = 2 * compute_producer_limit(self.usage.capacity_bytes, committee);
-        let mut overdrafts = std::mem::take(&mut self.producer_limited_chains);
+        let mut quota_overages = std::mem::take(&mut self.producer_limited_chains);
         self.producer_limited_chains = (committee.node_ids())
             .filter(|chain| counts[chain.index()] > limit)
-            .map(|chain| (chain, overdrafts.remove(&chain).unwrap_or_default()))
+            .map(|chain| (chain, quota_overages.remove(&chain).unwrap_or_default()))
             .collect();
         // Each chain counts with at least its sender's limit, which it may still reach.
         let total_count: u64 = counts.iter().map(|&count| count.max(limit / 2)).sum();
         let quota_bytes = self.usage.get_unit_bytes() * 2 * PRODUCER_QUOTA;
-        for overdraft in self.producer_limited_chains.values_mut() {
-            overdraft.has_spare_quota = total_count < quota_bytes / PRODUCER_BYTES;
+        for quota_overage in self.producer_limited_chains.values_mut() {
+            quota_overage.has_spare_quota = total_count < quota_bytes / PRODUCER_BYTES;
         }
     }
 
     /// `state` must not have stored `batch` yet.
     pub(crate) fn charge_producers(&mut self, batch: &VerifiedBatch, state: &DurableState) {
-        if let Some(overdraft) = self.producer_limited_chains.get_mut(&batch.header().sender) {
-            overdraft.charge_batch(batch, state);
+        if let Some(quota_overage) = self.producer_limited_chains.get_mut(&batch.header().sender) {
+            quota_overage.charge_batch(batch, state);
         }
     }
 
@@ -388,7 +388,7 @@ impl DiskSpace {
 
     fn can_add_producers(&self, batch: &VerifiedBatch, state: &DurableState) -> bool {
         (self.producer_limited_chains.get(&batch.header().sender))
-            .is_none_or(|overdraft| overdraft.admits_batch(batch, state))
+            .is_none_or(|quota_overage| quota_overage.admits_batch(batch, state))
     }
 
     fn is_within_share(&self, sender: NodeId, state: &DurableState) -> bool {

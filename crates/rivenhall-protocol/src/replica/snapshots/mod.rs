@@ -120,13 +120,14 @@ impl Snapshots {
         peer: NodeId,
         message: &SnapshotMessage,
         report: &MaintenanceReport,
-        View { now, state, tally, peers, .. }: View,
+        View { now, state, vote_tracker, peers, .. }: View,
         outbox: &mut Outbox,
     ) {
         match message {
             SnapshotMessage::Poll => {
                 // Its last acks may have reached fewer than f + 1 nodes.
-                if let Some(ack) = tally.get_newest_ack(peer).cloned().map(PeerMessage::Ack) {
+                if let Some(ack) = vote_tracker.get_newest_ack(peer).cloned().map(PeerMessage::Ack)
+                {
                     outbox.push_output(Output::Send(peer, Outgoing::Message(ack)));
                 }
                 if let Some(offer) = self.create_offer(now, peer, report, state) {
@@ -260,10 +261,11 @@ impl Snapshots {
     }
 
     fn run_tick(&mut self, report: &MaintenanceReport, view: View, outbox: &mut Outbox) {
-        let View { now, state, tally, .. } = view;
+        let View { now, state, vote_tracker, .. } = view;
         let (committee, delivered) = (state.committee(), state.get_position());
         let is_lagging = !self.target.is_within(&delivered);
-        self.target = committee.node_ids().map(|chain| tally.compute_known_height(chain)).collect();
+        self.target =
+            committee.node_ids().map(|chain| vote_tracker.compute_known_height(chain)).collect();
         // M11: nobody has retained anything for a node that joins.
         self.selection.is_rejoining |= !committee.genesis().contains(state.node())
             && has_only_handovers(self.target[state.node()], state)

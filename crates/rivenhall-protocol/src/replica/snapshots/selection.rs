@@ -26,7 +26,7 @@ use std::time::Duration;
 use super::catch_up::CatchUp;
 use super::stability::MemberReleases;
 use crate::membership::committee::Committee;
-use crate::replica::broadcast::tally::select_height;
+use crate::replica::broadcast::vote_tracker::select_height;
 use crate::replica::view::View;
 use crate::state::DurableState;
 use crate::types::ack::ReleaseProof;
@@ -159,7 +159,7 @@ impl Selection {
     pub(super) fn select_position(
         &mut self,
         target: &Position,
-        View { now, state, tally, .. }: View,
+        View { now, state, vote_tracker, .. }: View,
     ) -> Option<Position> {
         let (committee, delivered) = (state.committee(), state.get_position());
         self.warnings.clear();
@@ -178,7 +178,7 @@ impl Selection {
         } else if failure_duration < Some(EARLIEST_POSITION_TIMEOUT) {
             floor_count = committee.max_faulty() + 1;
         }
-        self.member_releases.insert_acks(tally, committee);
+        self.member_releases.insert_acks(vote_tracker, committee);
         let stable = self.find_proven_stable(target, state).union(&delivered);
         for (&peer, SnapshotOffer { floor, .. }) in &self.offers {
             if floor.is_within(&limit) && !floor.is_within(&stable) {

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use crate::membership::committee::Committee;
-use crate::replica::broadcast::tally::Tally;
+use crate::replica::broadcast::vote_tracker::VoteTracker;
 use crate::state::DurableState;
 use crate::types::ack::ReleaseProof;
 use crate::types::chain_vector::Position;
@@ -24,8 +24,8 @@ impl MemberReleases {
         self.0.entry(member).or_insert_with(|| released.clone()).raise_to(released);
     }
 
-    pub(super) fn insert_acks(&mut self, tally: &Tally, committee: &Committee) {
-        for ack in committee.node_ids().filter_map(|member| tally.get_newest_ack(member)) {
+    pub(super) fn insert_acks(&mut self, vote_tracker: &VoteTracker, committee: &Committee) {
+        for ack in committee.node_ids().filter_map(|member| vote_tracker.get_newest_ack(member)) {
             self.raise_release(ack.signer(), &ack.progress.released);
         }
     }

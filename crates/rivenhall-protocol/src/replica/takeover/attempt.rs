@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::branch_change::StallTimer;
 use crate::crypto::SigningKey;
 use crate::replica::broadcast::intake::{self, Intake};
-use crate::replica::broadcast::tally::Tally;
+use crate::replica::broadcast::vote_tracker::VoteTracker;
 use crate::replica::outbox::{Outbox, OwnMessage};
 use crate::replica::recovery::{ANNOUNCEMENT_INTERVAL, send_announcement};
 use crate::state::record::Record;
@@ -87,7 +87,7 @@ impl Attempt {
     pub(super) fn handle_tick(
         &mut self,
         now: Duration,
-        tally: &Tally,
+        vote_tracker: &VoteTracker,
         intake: &mut Intake,
         state: &mut DurableState,
         outbox: &mut Outbox,
@@ -96,7 +96,7 @@ impl Attempt {
         if now >= self.announced_at + ANNOUNCEMENT_INTERVAL * state.committee().period_factor() {
             self.announced_at = now;
             let is_unaware = |peer| {
-                let ack = tally.get_newest_ack(peer);
+                let ack = vote_tracker.get_newest_ack(peer);
                 ack.is_none_or(|ack| ack.get_entry(chain).writer_incarnation() < incarnation)
             };
             send_announcement(&self.announcement, is_unaware, state, outbox);
@@ -112,7 +112,7 @@ impl Attempt {
     pub(super) fn try_open(
         &mut self,
         key: &SigningKey,
-        tally: &Tally,
+        vote_tracker: &VoteTracker,
         intake: &mut Intake,
         state: &mut DurableState,
         outbox: &mut Outbox,
@@ -127,7 +127,7 @@ impl Attempt {
         if !(parent.certified_height()..state.get_max_pending_height(chain)).contains(&height) {
             return;
         }
-        self.update_reports(tally, state);
+        self.update_reports(vote_tracker, state);
         let Some((acks, evidence)) = self.find_quorum(state) else { return };
         let acks = acks.iter().map(|ack| ack.prove_tip(chain)).collect();
         let announcement = self.announcement.clone();
@@ -147,7 +147,7 @@ impl Attempt {
         (self.is_opened, self.reports) = (true, BTreeMap::new());
     }
 
-    fn update_reports(&mut self, tally: &Tally, state: &DurableState) {
+    fn update_reports(&mut self, vote_tracker: &VoteTracker, state: &DurableState) {
         let Announcement { node: chain, incarnation, .. } = **self.announcement;
         let is_covered = |ack: &VerifiedAck| {
             let entry = ack.get_entry(chain);
@@ -157,7 +157,8 @@ impl Attempt {
         let is_signer_current =
             |ack: &VerifiedAck| ack.statement.version().0 >= state.get_incarnation(ack.signer());
         self.reports.retain(|_, ack| is_covered(ack) && is_signer_current(ack));
-        let acks = state.committee().node_ids().filter_map(|signer| tally.get_newest_ack(signer));
+        let acks =
+            state.committee().node_ids().filter_map(|signer| vote_tracker.get_newest_ack(signer));
         for ack in acks.filter(|ack| is_covered(ack)) {
             let report = self.reports.entry(ack.signer()).or_insert_with(|| Arc::clone(ack));
             if !state.is_current(&report.statement) && state.is_current(&ack.statement) {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::replica::broadcast::intake::Intake;
-use crate::replica::broadcast::tally::Tally;
+use crate::replica::broadcast::vote_tracker::VoteTracker;
 use crate::replica::outbox::Outbox;
 use crate::state::record::Record;
 use crate::state::{Chain, DurableState, RecoveryRecord};
@@ -63,7 +63,7 @@ impl BranchChanges {
         &mut self,
         now: Duration,
         is_opener: impl Fn(NodeId) -> bool,
-        tally: &Tally,
+        vote_tracker: &VoteTracker,
         intake: &mut Intake,
         state: &mut DurableState,
         outbox: &mut Outbox,
@@ -71,8 +71,8 @@ impl BranchChanges {
         let forked_chains = state.evidence().map(|evidence| evidence.sender());
         let chains = Vec::from_iter(forked_chains.filter(|&chain| {
             let incarnation = state.get_writer_incarnation(chain);
-            let lineage = &intake.lineages()[chain.index()];
-            let mut openings = lineage.list_openings(state.get_chain(chain));
+            let incarnation_history = &intake.incarnation_histories()[chain.index()];
+            let mut openings = incarnation_history.list_openings(state.get_chain(chain));
             state.is_superseded(chain)
                 && incarnation.get_writer().is_some_and(|writer| writer != chain)
                 && (is_opener(chain) || openings.any(|(it, _)| it == incarnation))
@@ -85,7 +85,7 @@ impl BranchChanges {
             }
             // The opener gives up its own report, so the others must suffice.
             let min_count = if is_opener(chain) { state.committee().quorum() - 1 } else { 1 };
-            let uncovered = list_uncovered_tips(chain, tally, state);
+            let uncovered = list_uncovered_tips(chain, vote_tracker, state);
             if uncovered.len() >= min_count {
                 let source = uncovered[timer.expiry_count as usize % uncovered.len()];
                 change_branch(chain, source, state, outbox);
@@ -94,10 +94,14 @@ impl BranchChanges {
     }
 }
 
-fn list_uncovered_tips(chain: NodeId, tally: &Tally, state: &DurableState) -> Vec<(NodeId, Tip)> {
+fn list_uncovered_tips(
+    chain: NodeId,
+    vote_tracker: &VoteTracker,
+    state: &DurableState,
+) -> Vec<(NodeId, Tip)> {
     let stored = state.get_chain(chain);
     let peers = state.committee().voter_ids().filter(|&peer| peer != state.node());
-    (peers.filter_map(|peer| Some((peer, tally.get_newest_ack(peer)?.get_entry(chain)))))
+    (peers.filter_map(|peer| Some((peer, vote_tracker.get_newest_ack(peer)?.get_entry(chain)))))
         .filter(|(_, entry)| entry.is_reported() && entry.tip.height > stored.certified_height())
         .filter(|(_, entry)| !stored.covers(entry.tip))
         .map(|(peer, entry)| (peer, entry.tip))

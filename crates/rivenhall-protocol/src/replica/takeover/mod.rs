@@ -14,7 +14,7 @@ use self::branch_change::BranchChanges;
 pub(super) use self::trigger::Demand;
 use self::trigger::Trigger;
 use super::broadcast::intake::Intake;
-use super::broadcast::tally::Tally;
+use super::broadcast::vote_tracker::VoteTracker;
 use super::outbox::Outbox;
 use crate::crypto::SigningKey;
 use crate::membership::committee::Role;
@@ -92,13 +92,13 @@ impl Takeovers {
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) {
-        let (now, tally) = (demand.now, demand.tally);
+        let (now, vote_tracker) = (demand.now, demand.vote_tracker);
         // After a pause of this process, what would end a wait is still unread.
         let elapsed = (now - std::mem::replace(&mut self.ticked_at, now)).min(2 * TICK_INTERVAL);
         self.attempts.retain(|_, attempt| attempt.is_pending(state));
         for (&chain, trigger) in &mut self.triggers {
             if let Some(attempt) = self.attempts.get_mut(&chain) {
-                attempt.handle_tick(now, tally, intake, state, outbox);
+                attempt.handle_tick(now, vote_tracker, intake, state, outbox);
             } else if trigger.advance(chain, elapsed, &demand, state)
                 && let Some(attempt) = Attempt::start(now, chain, self.nonce, key, state, outbox)
             {
@@ -106,7 +106,7 @@ impl Takeovers {
             }
         }
         let is_opener = |chain| self.attempts.contains_key(&chain);
-        self.branch_changes.advance(now, is_opener, tally, intake, state, outbox);
+        self.branch_changes.advance(now, is_opener, vote_tracker, intake, state, outbox);
     }
 
     /// Signs the openings that have their reports. The node must be able to sign.
@@ -114,14 +114,14 @@ impl Takeovers {
         &mut self,
         now: Duration,
         key: &SigningKey,
-        (tally, intake): (&Tally, &mut Intake),
+        (vote_tracker, intake): (&VoteTracker, &mut Intake),
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) {
         for attempt in self.attempts.values_mut() {
             // A stalled attempt can last forever, and must not slow down every step.
             if !attempt.is_stalled() || now == self.ticked_at {
-                attempt.try_open(key, tally, intake, state, outbox);
+                attempt.try_open(key, vote_tracker, intake, state, outbox);
             }
         }
     }

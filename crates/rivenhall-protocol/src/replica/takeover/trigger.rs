@@ -20,7 +20,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::replica::broadcast::tally::Tally;
+use crate::replica::broadcast::vote_tracker::VoteTracker;
 use crate::replica::peers::Peers;
 use crate::state::DurableState;
 use crate::types::ids::{Incarnation, NodeId};
@@ -43,7 +43,7 @@ pub(crate) struct Demand<'a> {
     /// C1
     pub(crate) is_current: bool,
     pub(in crate::replica) peers: &'a Peers,
-    pub(crate) tally: &'a Tally,
+    pub(crate) vote_tracker: &'a VoteTracker,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -165,7 +165,7 @@ impl Trigger {
         state: &DurableState,
     ) {
         let silence = get_silence(chain, demand);
-        let acked_heights = demand.tally.get_acked_heights(chain).iter();
+        let acked_heights = demand.vote_tracker.get_acked_heights(chain).iter();
         let owes_ack =
             state.delivered_heights().zip(acked_heights).any(|(own, &acked)| acked < own);
         let previous = self.silence.filter(|(it, _)| *it == silence);
@@ -195,10 +195,10 @@ fn compute_stagger_delay(chain: NodeId, demand: &Demand, state: &DurableState) -
 
 /// Whether this node would have seen what ends a wait for `chain`, and could finish an attempt.
 fn can_judge(chain: NodeId, demand: &Demand, state: &DurableState) -> bool {
-    let Demand { tally, is_current, .. } = demand;
+    let Demand { vote_tracker, is_current, .. } = demand;
     if chain == state.node() {
         let known_height =
-            tally.compute_known_height(chain).max(state.own_chain().certified_height());
+            vote_tracker.compute_known_height(chain).max(state.own_chain().certified_height());
         state.own_chain().delivered_height() >= known_height
     } else {
         *is_current
@@ -206,15 +206,20 @@ fn can_judge(chain: NodeId, demand: &Demand, state: &DurableState) -> bool {
 }
 
 /// Whether an honest node has acked the opening of `incarnation`, so that every other can fetch it (R1).
-fn is_opened(chain: NodeId, incarnation: Incarnation, tally: &Tally, state: &DurableState) -> bool {
-    let acks = state.committee().voter_ids().filter_map(|voter| tally.get_newest_ack(voter));
+fn is_opened(
+    chain: NodeId,
+    incarnation: Incarnation,
+    vote_tracker: &VoteTracker,
+    state: &DurableState,
+) -> bool {
+    let acks = state.committee().voter_ids().filter_map(|voter| vote_tracker.get_newest_ack(voter));
     state.get_chain(chain).acked_tip().incarnation == incarnation
         || acks.filter(|ack| ack.get_tip(chain).incarnation == incarnation).count()
             > state.committee().max_faulty()
 }
 
 fn get_silence(node: NodeId, demand: &Demand) -> Cause {
-    let counter = demand.tally.get_newest_ack(node).map_or(0, |ack| ack.statement.counter);
+    let counter = demand.vote_tracker.get_newest_ack(node).map_or(0, |ack| ack.statement.counter);
     Cause::Silence(demand.peers[node].last_received_at, counter)
 }
 
@@ -222,7 +227,9 @@ fn find_cause(node: NodeId, demand: &Demand, state: &DurableState) -> Option<Cau
     let (chain, incarnation) = (state.get_chain(node), state.get_highest_incarnation(node));
     let is_overdue = chain.delivered_tip().incarnation < incarnation;
     // Another opening would need the same votes, and peers store only a few (R4).
-    if is_overdue && !state.needs_closing(node) && is_opened(node, incarnation, demand.tally, state)
+    if is_overdue
+        && !state.needs_closing(node)
+        && is_opened(node, incarnation, demand.vote_tracker, state)
     {
         return None;
     }

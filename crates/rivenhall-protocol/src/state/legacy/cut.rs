@@ -92,9 +92,10 @@ impl DurableState {
     /// quorums share an honest node, so only acks from before the upgrade can certify a second content.
     fn check_single_content(&mut self, sender: NodeId, height: Height) -> bool {
         let batch = self.get_pending(sender, height);
-        let has_conflict = batch.copy_findings.has_conflict()
+        let has_conflict = batch.copy_validation_cache.has_conflict()
             || self.committee.list_siblings(sender).any(|it| self.has_acked_conflict(batch, it));
-        self.get_pending_mut(sender, height).copy_findings.has_acked_conflict = has_conflict;
+        self.get_pending_mut(sender, height).copy_validation_cache.has_acked_conflict =
+            has_conflict;
         !has_conflict
     }
 

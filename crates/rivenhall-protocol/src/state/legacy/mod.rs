@@ -40,4 +40,4 @@ pub(crate) mod redelivery;
 mod search;
 
 pub(crate) use self::cut::{compute_copy_horizon, precedes_cut};
-pub(super) use self::search::CopyFindings;
+pub(super) use self::search::CopyValidationCache;

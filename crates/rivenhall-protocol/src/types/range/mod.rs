@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::position::{RangeId, RangePosition};
 pub use self::rebuild::{Rebuild, RebuildOutcome, compute_correction_quorum};
-pub use self::shard::{Protection, Shard};
+pub use self::shard::{Shard, ShardVerificationMode};
 use crate::crypto::Signature;
 use crate::crypto::verifier::verify_signatures;
 use crate::membership::committee::Committee;

@@ -19,14 +19,14 @@ use crate::types::ids::NodeId;
 pub struct Shard {
     pub id: RangeId,
     pub holder: NodeId,
-    /// To the Merkle root of all n shards. Empty with [`Protection::Correction`].
+    /// To the Merkle root of all n shards. Empty with [`ShardVerificationMode::Correction`].
     pub path: Vec<Digest>,
     pub data: Bytes,
 }
 
 /// What lets a reader distinguish a range's right shards from wrong ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Protection {
+pub enum ShardVerificationMode {
     /// Their number. It suffices once a [correction quorum](super::compute_correction_quorum) has
     /// delivered the range.
     Correction,
@@ -39,7 +39,7 @@ impl Shard {
     pub fn from_batches(
         batches: &[Batch],
         holder: NodeId,
-        protection: Protection,
+        verification_mode: ShardVerificationMode,
         committee: &Committee,
     ) -> Self {
         let last = &batches[batches.len() - 1].header;
@@ -47,7 +47,7 @@ impl Shard {
             last.range_id(),
             &encode_batches(batches),
             holder,
-            protection,
+            verification_mode,
             committee.get_coding_committee(last),
         )
     }
@@ -58,12 +58,12 @@ impl Shard {
         id: RangeId,
         slices: &[impl AsRef<[u8]>],
         holder: NodeId,
-        protection: Protection,
+        verification_mode: ShardVerificationMode,
         committee: &Committee,
     ) -> Self {
         let slices = Vec::from_iter(slices.iter().map(AsRef::as_ref));
-        let path = match protection {
-            Protection::MerklePath if committee.contains(holder) => {
+        let path = match verification_mode {
+            ShardVerificationMode::MerklePath if committee.contains(holder) => {
                 let leaves = hash_codeword(&slices.concat(), committee)
                     .expect("the shard count and size are supported");
                 merkle::Tree::new(leaves).get_path(holder.index())
@@ -103,7 +103,7 @@ impl Range {
     pub fn compute_shard(
         &self,
         holder: NodeId,
-        protection: Protection,
+        verification_mode: ShardVerificationMode,
         committee: &Committee,
     ) -> Shard {
         let last = &self.proof.certificate.headers[0];
@@ -111,7 +111,7 @@ impl Range {
             last.range_id(),
             &[&self.encoding],
             holder,
-            protection,
+            verification_mode,
             committee.get_coding_committee(last),
         )
     }

@@ -107,7 +107,10 @@ impl Log {
         let frame = match (self.load_range(request.id, committee), self.shard_holder) {
             (Some(range), Some(holder)) => {
                 let proof = (!request.is_shard_only).then_some(&range.proof);
-                encode_shard(&range.compute_shard(holder, Protection::Correction, committee), proof)
+                encode_shard(
+                    &range.compute_shard(holder, ShardVerificationMode::Correction, committee),
+                    proof,
+                )
             }
             (Some(range), None) if !request.is_shard_only => encode_range(&range),
             _ => return PeerMessage::RangeResponse(RangeResponse::Absent(request.id)),

@@ -92,7 +92,7 @@ impl Download {
         outbox: &mut Outbox,
     ) {
         let Stage::Collecting = self.stage else { return };
-        let claims = &view.tally.get_claims(self.id.chain).delivered;
+        let claims = &view.vote_tracker.get_claims(self.id.chain).delivered;
         let holders = view.peers.connected_ids().filter(|peer| claims[peer.index()] >= min_height);
         let proven_header = self.proof.as_ref().map(|(_, proof)| proof.last_header());
         let committee = proven_header.map_or(&**view.state.committee(), |it| {

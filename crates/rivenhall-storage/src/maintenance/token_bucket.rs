@@ -18,16 +18,16 @@ const MAX_INTERVALS_PER_SEGMENT: u64 = 16;
 /// A late step makes up for this many intervals.
 const MAX_CREDIT_INTERVALS: f64 = 3.0;
 
-/// A token bucket.
+/// Limits the rate of compaction, in bytes.
 #[derive(Default)]
-pub(super) struct Pace {
+pub(super) struct TokenBucket {
     credit_bytes: f64,
     updated_at: Duration,
     is_urgent: bool,
     is_waiting: bool,
 }
 
-impl Pace {
+impl TokenBucket {
     pub(super) fn start_step(&mut self, now: Duration, disk: DiskUsage, segment_bytes: u64) {
         let deficit_bytes = disk.get_deficit_bytes();
         let unit_bytes = (disk.get_urgent_deficit_bytes() / DEFICIT_DIVISOR).max(1);

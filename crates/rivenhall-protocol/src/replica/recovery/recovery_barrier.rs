@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::QUERY_INTERVAL;
-use crate::replica::broadcast::tally::Tally;
+use crate::replica::broadcast::vote_tracker::VoteTracker;
 use crate::replica::outbox::Outbox;
 use crate::state::record::Record;
 use crate::state::{DurableState, RecoveryRecord};
@@ -25,7 +25,7 @@ const SCAN_INTERVAL: Duration = Duration::from_millis(200);
 const WARNING_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Settlement {
+pub(super) struct RecoveryBarrier {
     /// `None` once every adopted tip is resolved.
     probe_at: Option<Duration>,
     /// Both are `None` once every chain is settled.
@@ -37,7 +37,7 @@ pub(super) struct Settlement {
     pub(super) warnings: Vec<Warning>,
 }
 
-impl Settlement {
+impl RecoveryBarrier {
     pub(super) fn timeout(&self) -> Option<Duration> {
         self.probe_at.into_iter().chain(self.scan_at).min()
     }
@@ -71,7 +71,7 @@ impl Settlement {
     pub(super) fn advance(
         &mut self,
         now: Duration,
-        tally: &Tally,
+        vote_tracker: &VoteTracker,
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) {
@@ -85,7 +85,7 @@ impl Settlement {
             let is_overdue =
                 now >= *self.warn_at.get_or_insert(now + WARNING_TIMEOUT * period_factor);
             self.warnings.clear();
-            for (chain, awaited_peer) in list_awaited_peers(tally, state) {
+            for (chain, awaited_peer) in list_awaited_peers(vote_tracker, state) {
                 match awaited_peer {
                     None => {
                         outbox
@@ -125,11 +125,14 @@ impl Settlement {
 /// S7: each unsettled chain, with a peer that may hold more of it than this node has delivered. Equal
 /// voter incarnations show that no peer has lost its disk between two of the acks. An accused signer is
 /// no honest holder, but the node whose chain it has forked may be.
-fn list_awaited_peers(tally: &Tally, state: &DurableState) -> Vec<(NodeId, Option<NodeId>)> {
+fn list_awaited_peers(
+    vote_tracker: &VoteTracker,
+    state: &DurableState,
+) -> Vec<(NodeId, Option<NodeId>)> {
     let has_same_incarnations = |ack: &&Arc<VerifiedAck>| {
         state.has_same_incarnations(&ack.statement, state.committee().voter_ids())
     };
-    let get_reply = |peer| (peer, tally.get_newest_ack(peer).filter(has_same_incarnations));
+    let get_reply = |peer| (peer, vote_tracker.get_newest_ack(peer).filter(has_same_incarnations));
     let peers = state.committee().voter_ids().filter(|&peer| peer != state.node());
     let replies =
         Vec::from_iter(peers.filter(|&it| state.get_evidence(it).is_none()).map(get_reply));

@@ -9,12 +9,12 @@ use crate::types::ids::Incarnation;
 use crate::types::opening::Opening;
 
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Lineage {
+pub(crate) struct IncarnationHistory {
     /// Each opening with its parent's slot. The next opens the incarnation of that slot.
     openings: Vec<(SignedHeader, Slot)>,
 }
 
-impl Lineage {
+impl IncarnationHistory {
     pub(crate) fn insert_opening(
         &mut self,
         header: &SignedHeader,

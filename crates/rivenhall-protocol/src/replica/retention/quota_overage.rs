@@ -1,7 +1,7 @@
 //! D4: the new producers that a node acks beyond its limit, for a chain that would otherwise stall.
 //!
 //! A sender relies on the peers with the largest capacities, and cannot withdraw a signed batch when
-//! one of them fails. A liar can feign that, so the overdraft is small and is not renewed.
+//! one of them fails. A liar can feign that, so the quota overage is small and is not renewed.
 //!
 //! It is 1,024 producers per chain and start, in batches that `f+1` nodes have acked and that have
 //! stalled for 2 s. The sender's ack suffices while all chains' producers fit in a quarter of the
@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use crate::replica::broadcast::tally::{Tally, select_height};
+use crate::replica::broadcast::vote_tracker::{VoteTracker, select_height};
 use crate::state::DurableState;
 use crate::state::owners::list_created_producers;
 use crate::types::batch::VerifiedBatch;
@@ -21,28 +21,29 @@ const MAX_PRODUCER_COUNT: usize = 1024;
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct ProducerOverdraft {
+pub(super) struct ProducerQuotaOverage {
     producer_count: usize,
     /// Whether the producers of all chains together are within twice the quota.
     pub(super) has_spare_quota: bool,
     /// What `f + 1` nodes, or with `has_spare_quota` the sender, had acked at `sampled_at`.
     awaited_height: Height,
     sampled_at: Duration,
-    /// The batches up to this height may use the overdraft.
+    /// The batches up to this height may use the quota overage.
     admitted_height: Height,
 }
 
-impl ProducerOverdraft {
-    /// One of `f + 1` voters is honest, so no chain gets an overdraft unless an honest node has space.
-    /// With `has_spare_quota`, this node has. 7fc9b6a signed without a limit, so no peer may have acked.
+impl ProducerQuotaOverage {
+    /// One of `f + 1` voters is honest, so no chain gets a quota overage unless an honest node has
+    /// space. With `has_spare_quota`, this node has. 7fc9b6a signed without a limit, so no peer may
+    /// have acked.
     pub(super) fn detect_stall(
         &mut self,
         now: Duration,
         sender: NodeId,
-        tally: &Tally,
+        vote_tracker: &VoteTracker,
         state: &DurableState,
     ) {
-        let (committee, claims) = (state.committee(), tally.get_claims(sender).acked);
+        let (committee, claims) = (state.committee(), vote_tracker.get_claims(sender).acked);
         let mut height = select_height(
             committee.voter_ids().map(|it| claims[it.index()]),
             committee.max_faulty() + 1,

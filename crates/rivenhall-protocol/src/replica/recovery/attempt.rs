@@ -10,11 +10,11 @@ use std::time::Duration;
 use super::coverage::{Reports, is_reply};
 use super::entry::drop_retired_openings;
 use super::exchange::{ANNOUNCEMENT_INTERVAL, send_announcement};
-use super::settlement::Settlement;
+use super::recovery_barrier::RecoveryBarrier;
 use crate::crypto::SigningKey;
 use crate::membership::succession::Vote;
 use crate::replica::broadcast::intake;
-use crate::replica::broadcast::tally::Tally;
+use crate::replica::broadcast::vote_tracker::VoteTracker;
 use crate::replica::outbox::Outbox;
 use crate::state::record::Record;
 use crate::state::{DurableState, GovernanceRecord, RecoveryRecord};
@@ -31,7 +31,7 @@ use crate::wire::recovery_message::RecoveryMessage;
 const SCAN_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Adoption {
+pub(super) struct RecoveryAttempt {
     nonce: u128,
     /// This node's highest incarnation according to S2.
     revealed: Incarnation,
@@ -46,7 +46,7 @@ pub(super) struct Adoption {
     covered_count: usize,
 }
 
-impl Adoption {
+impl RecoveryAttempt {
     /// `state` has the announcements in the responses of S2.
     pub(super) fn new(nonce: u128, state: &DurableState) -> Self {
         Self { nonce, revealed: state.get_incarnation(state.node()), ..Self::default() }
@@ -69,27 +69,26 @@ impl Adoption {
         &mut self,
         now: Duration,
         key: &SigningKey,
-        settlement: &Settlement,
-        tally: &Tally,
+        recovery_barrier: &RecoveryBarrier,
+        vote_tracker: &VoteTracker,
         state: &mut DurableState,
         outbox: &mut Outbox,
     ) -> Option<SignedAnnouncement> {
         self.scan_at = now + SCAN_INTERVAL;
         drop_retired_openings(state, outbox);
-        adopt_tips(tally, state, outbox);
+        adopt_tips(vote_tracker, state, outbox);
         let highest = state.get_incarnation(state.node());
         self.announcement.take_if(|announcement| announcement.incarnation < highest);
         self.reports.remove_earlier_epochs(state.committee().epoch());
         let peers = state.committee().node_ids();
-        let mut accepted_attempts =
-            Vec::from_iter(peers.filter_map(|peer| {
-                Some(self.find_vote(peer, tally, state)?.get_accepted_attempt())
-            }));
+        let mut accepted_attempts = Vec::from_iter(peers.filter_map(|peer| {
+            Some(self.find_vote(peer, vote_tracker, state)?.get_accepted_attempt())
+        }));
         let report_count = accepted_attempts.len();
         let quorum = state.committee().quorum();
         self.covered_count = self.announcement.as_ref().map_or(0, |_| report_count.min(quorum));
         if self.covered_count == quorum {
-            if let Some(record) = settlement.create_record(self.revealed, state) {
+            if let Some(record) = recovery_barrier.create_record(self.revealed, state) {
                 outbox.append_record(state, record);
             }
             complete_recovery(*accepted_attempts.select_nth_unstable(quorum - 1).1, state, outbox);
@@ -99,7 +98,7 @@ impl Adoption {
         }
         if now >= self.announce_at {
             self.announce_at = now + ANNOUNCEMENT_INTERVAL;
-            repeat_announcement(tally, state, outbox);
+            repeat_announcement(vote_tracker, state, outbox);
             send_release(key, state, outbox);
         }
         None
@@ -129,7 +128,12 @@ impl Adoption {
 
     /// The vote in an ack of `peer` that names this node's incarnation, and satisfies B8 and M10. If that
     /// incarnation is the final one, the ack must also be covered.
-    fn find_vote(&mut self, peer: NodeId, tally: &Tally, state: &DurableState) -> Option<Vote> {
+    fn find_vote(
+        &mut self,
+        peer: NodeId,
+        vote_tracker: &VoteTracker,
+        state: &DurableState,
+    ) -> Option<Vote> {
         // M9: an acceptance may rest on the lost disk's statement that it has stopped at the seal.
         let seals = state.governance().list_approved_seals();
         let has_passed_seal = seals.iter().any(|seal| state.has_passed_seal(seal));
@@ -138,7 +142,7 @@ impl Adoption {
                 && !ack.statement.is_final
                 && !(has_passed_seal && ack.progress.status.vote.acceptance.is_some())
         };
-        let newest = tally.get_newest_ack(peer).filter(|ack| is_usable(ack))?;
+        let newest = vote_tracker.get_newest_ack(peer).filter(|ack| is_usable(ack))?;
         let report = self.reports.insert_ack(newest, |ack| !is_usable(ack), state);
         // M10: the lost disk may have accepted a change, or named an attempt.
         let vote = report.ack.progress.status.vote;
@@ -150,10 +154,11 @@ impl Adoption {
 }
 
 /// Repeats this node's highest announcement to the peers whose acks do not name it.
-fn repeat_announcement(tally: &Tally, state: &DurableState, outbox: &mut Outbox) {
+fn repeat_announcement(vote_tracker: &VoteTracker, state: &DurableState, outbox: &mut Outbox) {
     let node = state.node();
     let Some(announcement) = state.announcements().find(|it| it.node == node) else { return };
-    let is_unaware = |peer| tally.get_newest_ack(peer).is_none_or(|ack| !is_reply(ack, state));
+    let is_unaware =
+        |peer| vote_tracker.get_newest_ack(peer).is_none_or(|ack| !is_reply(ack, state));
     send_announcement(announcement, is_unaware, state, outbox);
 }
 
@@ -170,10 +175,10 @@ fn send_release(key: &SigningKey, state: &DurableState, outbox: &mut Outbox) {
 }
 
 /// S4: moves the tips as an ack would.
-fn adopt_tips(tally: &Tally, state: &mut DurableState, outbox: &mut Outbox) {
+fn adopt_tips(vote_tracker: &VoteTracker, state: &mut DurableState, outbox: &mut Outbox) {
     if state.extend_acked_tips(
         |_| u64::MAX,
-        |chain, header| tally.has_honest_ack(chain, header),
+        |chain, header| vote_tracker.has_honest_ack(chain, header),
         &mut outbox.counters,
     ) {
         let record = RecoveryRecord::Adoption(state.acked_tips().collect());

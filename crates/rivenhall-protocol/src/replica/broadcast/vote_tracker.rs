@@ -22,7 +22,7 @@ use crate::types::progress::Progress;
 use crate::wire::link::AckVersion;
 
 #[derive(Clone, Debug)]
-pub(crate) struct Tally {
+pub(crate) struct VoteTracker {
     queues: AckQueues,
     /// Indexed by signer.
     newest_versions: Vec<Option<AckVersion>>,
@@ -46,7 +46,7 @@ pub(crate) struct Tally {
     delivered_heights: HeightMatrix,
 }
 
-impl Tally {
+impl VoteTracker {
     pub(crate) fn new(committee: &Committee) -> Self {
         let node_count = committee.size();
         Self {

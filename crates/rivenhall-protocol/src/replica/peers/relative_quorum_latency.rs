@@ -11,7 +11,7 @@ use super::{MAX_ROUND_TRIP, Peer};
 const UPDATE_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
-pub(crate) struct Remoteness {
+pub(crate) struct RelativeQuorumLatency {
     quorum: usize,
     /// What this node reports. `None` while no quorum keeps up.
     pub(crate) quorum_round_trip_ms: Option<u16>,
@@ -21,7 +21,7 @@ pub(crate) struct Remoteness {
     next_update_at: Duration,
 }
 
-impl Remoteness {
+impl RelativeQuorumLatency {
     pub(super) fn new(quorum: usize) -> Self {
         Self { quorum, quorum_round_trip_ms: None, excess_ms: 0, next_update_at: Duration::ZERO }
     }
@@ -61,10 +61,10 @@ mod tests {
     }
 
     fn list_results(tables: [&[Peer]; 3]) -> Vec<(Option<u16>, i32)> {
-        let mut remoteness = Remoteness::new(5);
+        let mut relative_quorum_latency = RelativeQuorumLatency::new(5);
         Vec::from_iter((0..).zip(tables).map(|(index, peers)| {
-            remoteness.advance(index * UPDATE_INTERVAL, peers);
-            (remoteness.quorum_round_trip_ms, remoteness.excess_ms)
+            relative_quorum_latency.advance(index * UPDATE_INTERVAL, peers);
+            (relative_quorum_latency.quorum_round_trip_ms, relative_quorum_latency.excess_ms)
         }))
     }
 
