@@ -740,7 +740,8 @@ impl Replica {
             retention, recovery, snapshots, disseminator, vote_tracker, state, outbox, ..
         } = self;
         let tables = (&*recovery, &*snapshots, &self.peers);
-        retention.request_maintenance(now, tables, disseminator, vote_tracker, state, outbox);
+        let repairs = (disseminator.has_repairs(), || disseminator.take_repairs());
+        retention.request_maintenance(now, tables, repairs, vote_tracker, state, outbox);
         self.freshness.prober.is_log_complete = self.recovery.can_sign();
         if self.recovery.can_sign() {
             self.freshness.prober.send_responses(now, &self.state, &mut self.outbox);

@@ -137,6 +137,12 @@ pub struct DiskUsage {
     pub free_bytes: u64,
 }
 
+/// What peers have supplied for the fields of the same names in [`MaintenanceRequest`].
+pub(crate) struct Repairs {
+    pub(crate) refetched: Vec<Refetched>,
+    pub(crate) restored_ranges: Vec<Arc<VerifiedRange>>,
+}
+
 /// G6: the space that no deletion or compaction frees until a holder releases it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct HeldSpace {

@@ -44,7 +44,7 @@ use crate::types::ack::VerifiedAck;
 use crate::types::batch::VerifiedBatch;
 use crate::types::counters::Counter;
 use crate::types::ids::{LogIndex, NodeId};
-use crate::types::maintenance::MaintenanceReport;
+use crate::types::maintenance::{MaintenanceReport, Repairs};
 use crate::types::output::{Outgoing, Output};
 use crate::types::range::{RangeResponse, RebuildOutcome};
 use crate::wire::link::{Feed, Lane, LinkUpdate, NodeLoad};
@@ -162,6 +162,18 @@ impl Disseminator {
         self.refetcher.handle_damage(&report.damaged);
         if self.ranges.is_active() {
             self.activate();
+        }
+    }
+
+    /// Whether a maintenance step would have a patch or a range to store.
+    pub(super) fn has_repairs(&self) -> bool {
+        self.refetcher.has_patch() || self.ranges.restoration.has_ranges()
+    }
+
+    pub(super) fn take_repairs(&mut self) -> Repairs {
+        Repairs {
+            refetched: self.refetcher.take_results(),
+            restored_ranges: self.ranges.restoration.take_ranges(),
         }
     }
 

@@ -21,7 +21,6 @@ use self::releases::{PeerProgress, Releases};
 use self::shares::Shares;
 use self::space::DiskSpace;
 use super::broadcast::vote_tracker::VoteTracker;
-use super::dissemination::Disseminator;
 use super::outbox::Outbox;
 use super::peers::Peers;
 use super::recovery::Recovery;
@@ -30,7 +29,9 @@ use crate::state::DurableState;
 use crate::types::chain_vector::Position;
 use crate::types::consumer::{CommitId, ConsumerName, ReleaseBlocker};
 use crate::types::ids::NodeId;
-use crate::types::maintenance::{Holder, MaintenanceReport, MaintenanceRequest, RetentionStatus};
+use crate::types::maintenance::{
+    Holder, MaintenanceReport, MaintenanceRequest, Repairs, RetentionStatus,
+};
 use crate::types::output::Output;
 use crate::types::warning::LimitUsage;
 
@@ -132,7 +133,7 @@ impl Retention {
         &mut self,
         now: Duration,
         (recovery, snapshots, peers): (&Recovery, &Snapshots, &Peers),
-        disseminator: &mut Disseminator,
+        (has_repairs, take_repairs): (bool, impl FnOnce() -> Repairs),
         vote_tracker: &mut VoteTracker,
         state: &DurableState,
         outbox: &mut Outbox,
@@ -145,10 +146,9 @@ impl Retention {
             MAX_INTERVAL_BYTES.min(report.disk.capacity_bytes / INTERVALS_PER_CAPACITY);
         let is_due = now >= self.next_step_at
             || !self.queued_reinstatements.is_empty()
-            || disseminator.refetcher.has_patch()
+            || has_repairs
             || self.unlogged.is_save_urgent()
-            || outbox.space.unmeasured_bytes() > interval_bytes
-            || disseminator.ranges.restoration.has_ranges();
+            || outbox.space.unmeasured_bytes() > interval_bytes;
         if self.is_step_running || !is_due {
             return;
         }
@@ -158,6 +158,7 @@ impl Retention {
         self.release_fetcher.advance(now, releases, peers, outbox);
         let peer_releases =
             self.peer_progress.update_heights(now, releases, &snapshots.released_by_all);
+        let Repairs { refetched, restored_ranges } = take_repairs();
         let request = MaintenanceRequest {
             now,
             last_index: state.last_index(),
@@ -171,11 +172,11 @@ impl Retention {
             released_by_all: snapshots.released_by_all.clone(),
             stable_at_peers: snapshots.stable_at_peers.clone(),
             peer_releases,
-            refetched: disseminator.refetcher.take_results(),
+            refetched,
             quorum_delivered: self.peer_progress.quorum_delivered.clone(),
             correctable: self.peer_progress.correctable.clone(),
             peer_reports: self.peer_progress.reports.clone(),
-            restored_ranges: disseminator.ranges.restoration.take_ranges(),
+            restored_ranges,
             uncertified_batch: state.list_uncertified_own_indexes().next(),
             pinned: pinned.collect(),
             unlogged_cursors: self.unlogged.start_save(),
