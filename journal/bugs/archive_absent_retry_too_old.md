@@ -13,7 +13,7 @@ the rebuild.
 
 ## Test
 
-`archive::outages::retry_is_unavailable_while_its_index_is_missing_and_succeeds_afterwards` in the storage tests. On 7fc9b6a it
+`archive::lost_indexes::retry_is_unavailable_while_its_index_is_missing_and_succeeds_afterwards` in the storage tests. On 7fc9b6a it
 got `TooOldToCompare`. With the fix, the test and the reproduction on real processes pass.
 
 ## Cost

@@ -14,7 +14,7 @@ cover a message in the gap, because the copies of that message are unknown.
 
 ## Test
 
-`archive::outages::history_before_a_gap_is_served_up_to_the_gap` in the storage tests. It still failed with "deleted" after the
+`archive::lost_indexes::history_before_a_gap_is_served_up_to_the_gap` in the storage tests. It still failed with "deleted" after the
 change to the plan alone, because a subscription that had reached its end chose a further source. With the fix, the test and the
 reproduction on real processes pass.
 

@@ -14,7 +14,7 @@ peers. Until then it reports an error, and neither uploads nor deletes.
 
 ## Test
 
-`archive::outages::newest_indexes_that_are_lost_at_a_start_are_rebuilt` in the storage tests. On 7fc9b6a the replay failed with
+`archive::lost_indexes::newest_indexes_that_are_lost_at_a_start_are_rebuilt` in the storage tests. On 7fc9b6a the replay failed with
 "deleted". With the fix, the test and the reproduction on real processes pass.
 
 ## Cost

@@ -20,7 +20,7 @@ replay detected gaps only within a chain.
 
 ## Test
 
-`archive::outages::indexes_that_return_during_a_rebuild_are_not_replaced` in the storage tests. On 7fc9b6a it fails with "an
+`archive::lost_indexes::indexes_that_return_during_a_rebuild_are_not_replaced` in the storage tests. On 7fc9b6a it fails with "an
 index has changed", as does `indexes_with_two_damaged_copies_are_rebuilt_beside_them`. With the fix, the test and the
 reproduction on real processes pass.
 

@@ -13,7 +13,7 @@ still cannot pass one.
 
 ## Test
 
-`archive::outages::retry_gets_a_final_answer_once_the_loss_of_its_index_is_adopted` in the storage tests fails without the fix
+`archive::lost_indexes::retry_gets_a_final_answer_once_the_loss_of_its_index_is_adopted` in the storage tests fails without the fix
 and passes with it.
 
 ## Cost

@@ -15,7 +15,7 @@ old archive had; otherwise [the binding](archive_unmounted_at_start.md) asks for
 
 ## Test
 
-`archive::outages::new_url_gets_everything_that_the_log_retains_before_a_deletion` in the storage tests. On 7fc9b6a the floor
+`archive::copies::new_url_gets_everything_that_the_log_retains_before_a_deletion` in the storage tests. On 7fc9b6a the floor
 reached sequence 12 while the new archive was unreachable. With the fix, the test and the reproduction on real processes pass.
 
 ## Cost

@@ -14,7 +14,7 @@ missing numbers stay unused.
 
 ## Test
 
-`archive::outages::old_copy_of_the_archive_is_completed_from_the_log` in the storage tests fails without the fix and passes with
+`archive::copies::old_copy_of_the_archive_is_completed_from_the_log` in the storage tests fails without the fix and passes with
 it.
 
 ## Cost

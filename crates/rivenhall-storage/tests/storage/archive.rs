@@ -1,6 +1,9 @@
 //! G3: readers and peers use the archive for what the log has deleted, whatever the archive suffers.
 
+mod copies;
 mod epochs;
+mod faults;
+mod lost_indexes;
 mod outages;
 mod repairs;
 mod tampering;

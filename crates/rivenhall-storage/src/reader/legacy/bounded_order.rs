@@ -13,7 +13,8 @@ use rivenhall_protocol::{
 
 use super::copy_horizon::CopyHorizons;
 use crate::error::{Result, StorageError};
-use crate::reader::subscription::{count_covered, get_last_id, list_links, to_range};
+use crate::reader::subscription::duplicates::{count_covered, list_links, to_range};
+use crate::reader::subscription::get_last_id;
 use crate::reader::{StoreReader, StoredBatch, StoredDelivery, Subscription};
 
 /// The duplicates that the end covers while it does not cover their originals.

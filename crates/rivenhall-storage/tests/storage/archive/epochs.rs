@@ -7,7 +7,7 @@ use rivenhall_protocol::{AddedNode, Change, Committee, NodeId};
 use rivenhall_storage::{ArchiveContext, Archiver, MemoryArchive, StorageError, open_store};
 
 use super::OPTIONS;
-use super::outages::read_objects;
+use super::faults::read_objects;
 use crate::cluster::{
     ARCHIVE_OPTIONS, COMMITTEE, Cluster, create_archive_context, create_key, create_payload,
     format_file_system,

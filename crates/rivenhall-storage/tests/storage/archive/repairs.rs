@@ -9,7 +9,7 @@ use rivenhall_protocol::{
 };
 use rivenhall_storage::{ArchiveBackend, ArchiveOptions, Archiver, FileSystem, MemoryArchive};
 
-use super::outages::{Fault, create_retry, remove_objects, start_faulty_archive};
+use super::faults::{Fault, create_retry, remove_objects, start_faulty_archive};
 use super::{OPTIONS, create_cluster, list_keys};
 use crate::cluster::{Cluster, create_archive_context};
 use crate::fixture::{

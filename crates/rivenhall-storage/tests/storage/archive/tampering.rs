@@ -6,7 +6,7 @@ use rivenhall_storage::{
     ArchiveBackend, MemoryArchive, MemoryFileSystem, StorageError, update_checksums,
 };
 
-use super::outages::{create_retry, read_objects, remove_objects, start_faulty_archive};
+use super::faults::{create_retry, read_objects, remove_objects, start_faulty_archive};
 use super::{OPTIONS, create_cluster, create_cluster_with_retaining_peer};
 use crate::cluster::{ArchiveSettings, Cluster, create_payload};
 use crate::fixture::{NODE, SMALL_OPTIONS, audit_messages, create_id};

@@ -3,17 +3,18 @@
 //! The *local order* is that of the log, within what subscribers may see when a read starts. That
 //! includes everything that its deliveries must follow (B9, B10), so a later read can return to the others.
 
+pub(super) mod duplicates;
+mod start;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
-use rivenhall_protocol::{
-    Cursor, Delivery, DuplicateRun, LogIndex, MessageId, NodeId, Position, Sequence,
-};
+use rivenhall_protocol::{Cursor, Delivery, LogIndex, MessageId, NodeId, Position, Sequence};
 
+use self::duplicates::merge_ranges;
 use super::legacy::bounded_order::{LateCopies, Precondition, SearchStep};
-use super::legacy::copy_horizon::{CopyHorizons, has_confirmed_cut};
+use super::legacy::copy_horizon::CopyHorizons;
 use super::{DeliveredBatch, Medium, StoreReader, StoredBatch};
 use crate::archive::{Chunk, Replay};
 use crate::error::{Result, StorageError, ignore_deleted};
@@ -69,180 +70,6 @@ pub(super) enum Tier<'a> {
     Cache,
     Log,
     Archive(&'a Arc<Chunk>),
-}
-
-impl StoreReader {
-    /// Returns `None` until everything that `cursor` covers is delivered, since only then are the
-    /// duplicates of those messages known (D3). If a later message is deleted, this or a read
-    /// fails with [`StorageError::Deleted`](crate::StorageError).
-    pub fn subscribe(&self, cursor: Cursor) -> Result<Option<Subscription>> {
-        self.subscribe_until(cursor, None)
-    }
-
-    /// Like [`Self::subscribe`], but shows only the messages of which `until` covers a copy.
-    pub fn subscribe_until(
-        &self,
-        cursor: Cursor,
-        until: Option<&Cursor>,
-    ) -> Result<Option<Subscription>> {
-        if self.store.archive.get().is_none() {
-            self.check_floor(&cursor)?;
-        }
-        let mut subscription = self.create_subscription(cursor, until);
-        Ok(subscription.choose_source()?.then_some(subscription))
-    }
-
-    /// G4: whether the node is short of space until its consumers or its archive advance.
-    pub fn is_awaiting_release(&self) -> bool {
-        self.store.is_awaiting_release.load(Ordering::Relaxed)
-    }
-
-    /// D3: for a `cursor` that a full node cannot reach before its consumer has passed earlier deliveries.
-    /// Shows a prefix of what [`Self::subscribe`] will show, which ends for good before the first message
-    /// of which the undelivered part of `cursor` may cover a copy. `None` if `cursor` is below the log.
-    pub fn subscribe_ahead(&self, cursor: Cursor) -> Result<Option<Subscription>> {
-        // Before the links are read, so that they include all of it.
-        let delivered = self.get_delivered_cursor();
-        if !cursor.includes(&self.get_floor_cursor()) {
-            return Ok(None);
-        }
-        let mut unlinked_chains = BTreeSet::new();
-        for id in cursor.entries().filter(|&id| !delivered.covers(id)) {
-            if !has_confirmed_cut(id.sender, self)? {
-                unlinked_chains.extend(self.store.committee.list_siblings(id.sender));
-            }
-        }
-        let mut subscription =
-            Subscription { unlinked_chains, ..self.create_subscription(cursor, None) };
-        Ok(ignore_deleted(subscription.open_source())?.map(|()| subscription))
-    }
-
-    fn create_subscription(&self, cursor: Cursor, until: Option<&Cursor>) -> Subscription {
-        Subscription {
-            reader: self.clone(),
-            end: until.map(|until| until.entries().chain(cursor.entries()).collect()),
-            cursor,
-            late_copies: None,
-            horizons: CopyHorizons::default(),
-            reorder_limit: Cursor::default(),
-            awaited_id: None,
-            source: Source::Unknown,
-            passed_heights: Position::default(),
-            next_index: LogIndex(0),
-            supplied_batch: None,
-            seen_originals: BTreeMap::new(),
-            foreign_links: Vec::new(),
-            unlinked_chains: BTreeSet::new(),
-        }
-    }
-
-    /// Like [`Self::subscribe_until`], but returns `None` unless the indexes that it needs are in memory.
-    pub fn subscribe_cached(&self, cursor: Cursor, until: Option<&Cursor>) -> Option<Subscription> {
-        let reader = Self { slowest_medium: Medium::Memory, ..self.clone() };
-        let subscription = reader.subscribe_until(cursor, until).ok()??;
-        Some(Subscription { reader: self.clone(), ..subscription })
-    }
-
-    /// The first delivery that `limit` covers and `cursor` does not, or else the end of the log.
-    fn find_first_unread(&self, cursor: &Cursor, limit: &Cursor) -> Result<LogIndex> {
-        let chains =
-            Vec::from_iter(limit.entries().filter(|&id| !cursor.covers(id)).map(|id| id.sender));
-        let is_unread = |chain, progress: ChainProgress| progress.sequence > cursor.get(chain);
-        self.query_index(
-            |progress| chains.iter().any(|&chain| is_unread(chain, progress.get_chain(chain))),
-            |segment| {
-                let find_entry = |&chain| segment.find_delivery(chain, |it| is_unread(chain, it));
-                let indexes = chains.iter().filter_map(find_entry).map(|entry| entry.index);
-                indexes.min().unwrap_or(segment.get_end().index)
-            },
-        )
-    }
-
-    /// What a read of the log from `cursor` passes, in log order. G5: a skip confirms deliveries without
-    /// what they must follow, so a read from before a snapshot omits none, and ends at an unconfirmed one.
-    fn get_read_limit(&self, cursor: &Cursor) -> Cursor {
-        let catalog = self.store.catalog.read();
-        if cursor.includes(&catalog.progress.get_snapshot_cursor()) {
-            self.get_shown_cursor(&catalog)
-        } else {
-            self.get_progress(&catalog).to_cursor()
-        }
-    }
-
-    /// Below the floor, batches may be deleted (G1) and duplicates may not be linked (G5).
-    fn check_floor(&self, cursor: &Cursor) -> Result<()> {
-        let is_served = cursor.includes(&self.get_floor_cursor())
-            || (self.store.archive.get().is_none() && self.is_before_gap(cursor)?);
-        if is_served { Ok(()) } else { Err(StorageError::Deleted) }
-    }
-
-    /// G5: whether the log has messages between `cursor` and a skip, as that of a restored backup
-    /// does. A cursor that covers anything later may cover copies of them that are not linked.
-    fn is_before_gap(&self, cursor: &Cursor) -> Result<bool> {
-        let catalog = self.store.catalog.read();
-        let count = catalog
-            .sealed
-            .partition_point(|it| cursor.includes(&it.progress.get_snapshot_cursor()));
-        let start = catalog.sealed[..count].last().map_or(&catalog.retired, |it| &it.progress);
-        let (first_index, mut end) = (start.next_index(), start.to_cursor());
-        if !cursor.includes(&catalog.retired.to_floor_cursor()) {
-            return Ok(false);
-        }
-        drop(catalog);
-        self.query_index_at(first_index, |index| {
-            let deliveries = index.list_deliveries(first_index).iter().map(|it| &it.delivery);
-            deliveries
-                .take_while(|it| it.snapshot_cursor.iter().flatten().all(|&id| cursor.covers(id)))
-                .for_each(|it| end.advance(get_last_id(it)));
-        })?;
-        Ok(*cursor < end)
-    }
-
-    /// D3: the links that the generation of `replay` may lack, because it has at most one of the copies.
-    fn load_foreign_links(&self, cursor: &Cursor, replay: &Replay) -> Result<Vec<Delivery>> {
-        let archive = self.get_archive()?;
-        let mut deliveries = archive.derive_links(self, cursor)?;
-        let mut add_delivery = |delivery: &Delivery| {
-            let is_foreign = |(chain, run): (NodeId, DuplicateRun)| {
-                let first = MessageId { sender: chain, sequence: run.first_sequence };
-                count_covered(&replay.end, first, run.count) < run.count
-            };
-            if list_links(delivery).any(is_foreign) {
-                deliveries.push(delivery.clone());
-            }
-        };
-        for position in [cursor, &replay.end] {
-            self.visit_links(position, &mut add_delivery)?;
-            archive.visit_all_links(position, &mut add_delivery)?;
-        }
-        Ok(deliveries)
-    }
-
-    /// Visits the deliveries in the log that may link a covered message to an uncovered one. An
-    /// original is delivered before its duplicates, so there is none in a covered segment.
-    pub(super) fn visit_links(
-        &self,
-        cursor: &Cursor,
-        mut visit: impl FnMut(&Delivery),
-    ) -> Result<()> {
-        // First, because these move to the segments.
-        if let Some((index, _)) = self.get_unsynced_segment(&self.store.catalog.read()) {
-            index.list_deliveries_with_duplicates().for_each(|delivery| visit(delivery));
-        }
-        let segments = self.list_segments(|summary| {
-            // G5: the archived delivery of a skipped message may lack the links of its skip.
-            let is_skipped = |id| summary.progress.get_snapshot_cursor().covers(id);
-            summary.first_duplicates.iter().any(|&id| cursor.covers(id) || is_skipped(id))
-                && !cursor.includes(&summary.progress.to_cursor())
-        });
-        for first_index in segments {
-            let deliveries = self.query_index_at(first_index, |segment| {
-                Vec::from_iter(segment.list_deliveries_with_duplicates().cloned())
-            });
-            ignore_deleted(deliveries)?.iter().flatten().for_each(|delivery| visit(delivery));
-        }
-        Ok(())
-    }
 }
 
 impl Subscription {
@@ -365,22 +192,6 @@ impl Subscription {
         (self.seen_originals, self.late_copies) = (originals, None);
         self.foreign_links = foreign_links;
         Ok(())
-    }
-
-    /// Adds the uncovered messages that `delivery` links to covered ones.
-    fn add_seen_originals(
-        &self,
-        delivery: &Delivery,
-        originals: &mut BTreeMap<NodeId, Vec<Range<u64>>>,
-    ) {
-        for (chain, run) in list_links(delivery) {
-            let first = MessageId { sender: chain, sequence: run.first_sequence };
-            let covered_count = self.count_shown(first, run.count);
-            if covered_count > self.count_shown(run.original, run.count) {
-                let range = to_range(run.original.sequence, covered_count);
-                originals.entry(run.original.sender).or_default().push(range);
-            }
-        }
     }
 
     /// Visits the next batches until `visit` ends the read or the subscription is current. An error
@@ -625,81 +436,8 @@ impl Subscription {
     fn clip_to_end(&self, MessageId { sender, sequence }: MessageId) -> Sequence {
         self.end.as_ref().map_or(sequence, |end| sequence.min(end.get(sender)))
     }
-
-    /// How many of the `count` messages from `first` on the subscriber's own cursor covers.
-    fn count_shown(&self, first: MessageId, count: u32) -> u32 {
-        let count = self.end.as_ref().map_or(count, |end| count_covered(end, first, count));
-        count_covered(&self.cursor, first, count)
-    }
-
-    /// Whether the cursor has passed the message `id` of `delivery`, or a copy that hides it.
-    pub(super) fn has_shown_copy(&self, delivery: &Delivery, id: MessageId) -> bool {
-        let seen = self.seen_originals.get(&id.sender).into_iter().flatten().cloned();
-        let duplicates = (delivery.duplicates.iter())
-            .map(|it| to_range(it.first_sequence, self.count_shown(it.original, it.count)));
-        self.cursor.covers(id) || duplicates.chain(seen).any(|it| it.contains(&id.sequence.0))
-    }
-
-    pub(super) fn compute_visible(&self, delivery: &Delivery) -> Vec<Range<usize>> {
-        let sequences = delivery.first_sequence.0..self.get_last_sequence(delivery).0 + 1;
-        let seen = self.seen_originals.get(&delivery.chain).map_or(&[][..], Vec::as_slice);
-        let seen = seen[seen.partition_point(|range| range.end <= sequences.start)..]
-            .iter()
-            .take_while(|range| range.start < sequences.end);
-        // An original is not shown yet if it is beyond the end, or if this batch is ahead of the local order.
-        let duplicates = delivery
-            .duplicates
-            .iter()
-            .map(|run| to_range(run.first_sequence, self.count_shown(run.original, run.count)))
-            .filter(|range| range.start < sequences.end);
-        let mut hidden: Vec<_> = duplicates.chain(seen.cloned()).collect();
-        merge_ranges(&mut hidden);
-
-        let mut visible = Vec::new();
-        let mut start = sequences.start.max(self.cursor.get(delivery.chain).0 + 1);
-        for range in hidden.into_iter().chain(std::iter::once(sequences.end..sequences.end)) {
-            if start < range.start {
-                visible.push(
-                    (start - sequences.start) as usize..(range.start - sequences.start) as usize,
-                );
-            }
-            start = start.max(range.end);
-        }
-        visible
-    }
 }
 
 pub(super) fn get_last_id(delivery: &Delivery) -> MessageId {
     MessageId { sender: delivery.chain, sequence: ChainProgress::from(delivery).sequence }
-}
-
-/// Each link of `delivery` in both directions, with the chain of its `first_sequence`. A skip or
-/// another generation may have as the duplicate the copy that a subscription passes first.
-pub(super) fn list_links(delivery: &Delivery) -> impl Iterator<Item = (NodeId, DuplicateRun)> {
-    delivery.duplicates.iter().flat_map(|&run| {
-        let original = MessageId { sender: delivery.chain, sequence: run.first_sequence };
-        let reversed = DuplicateRun { first_sequence: run.original.sequence, original, ..run };
-        [(delivery.chain, run), (run.original.sender, reversed)]
-    })
-}
-
-/// How many of the `count` messages from `first` on `cursor` covers.
-pub(super) fn count_covered(cursor: &Cursor, first: MessageId, count: u32) -> u32 {
-    cursor.get(first.sender).0.saturating_sub(first.sequence.0 - 1).min(count.into()) as u32
-}
-
-pub(super) fn to_range(first: Sequence, count: u32) -> Range<u64> {
-    first.0..first.0 + u64::from(count)
-}
-
-/// Sorts `ranges` and joins those that overlap or touch.
-fn merge_ranges(ranges: &mut Vec<Range<u64>>) {
-    ranges.sort_unstable_by_key(|range| range.start);
-    ranges.dedup_by(|later, earlier| {
-        let is_joined = later.start <= earlier.end;
-        if is_joined {
-            earlier.end = earlier.end.max(later.end);
-        }
-        is_joined
-    });
 }
