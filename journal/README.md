@@ -158,6 +158,7 @@ An entry says what the problem was, which options were tried with what results, 
 | [promise-test](decisions/promise-test.md) | Faults from a seed, and disk losses ordered by the broadcast itself |
 | [sync-mutants](decisions/sync-mutants.md) | A targeted test for each sync, instead of more seeds |
 | [test-time](decisions/test-time.md) | Builds together, then checks side by side on disjoint cores |
+| [names](decisions/names.md) | Standard names for types, unless users see the term; old and new names |
 
 ## Measurements
 
