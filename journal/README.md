@@ -188,6 +188,7 @@ An entry says what the problem was, which options were tried with what results, 
 | [checks-of-confirmation](measurements/checks-of-confirmation.md) | Independent fault runs of early showing, overlapping commits and subscriptions, and of their changed tests |
 | [checks-of-tokens-and-epochs](measurements/checks-of-tokens-and-epochs.md) | Independent fault runs of tokens, the upgrade, epochs and showing from memory together |
 | [checks-of-keys-and-privacy](measurements/checks-of-keys-and-privacy.md) | Independent fault runs with liars, seals, retirement and power losses; the envelope against a lying sender; eight finds |
+| [checks-of-promises](measurements/checks-of-promises.md) | The promises of 0.2.0, and an independent check of each under faults, including retirement, outlines and the runbook |
 | [checks-of-changed-tests](measurements/checks-of-changed-tests.md) | Which tests became weaker with tokens, epochs and the new dissemination, and what would restore them |
 | [checks-of-keys-and-sending](measurements/checks-of-keys-and-sending.md) | An independent reading of retirement, seals, B12, the window and headers: two hangs |
 | [checks-of-commits](measurements/checks-of-commits.md) | An independent reading of overlapping commits: two defects of the start, and the changed tests |
