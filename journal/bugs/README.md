@@ -300,6 +300,7 @@ Fairness and memory in the node's API.
 
 The Rust and Python clients.
 
+- [added_sender_ends_subscription](added_sender_ends_subscription.md): a failed request for the history is reported as an invalid response (open)
 - [closed_subscriber_drops_cursor](closed_subscriber_drops_cursor.md)
 - [conflict_reported_as_unknown](conflict_reported_as_unknown.md)
 - [flush_fails_beside_slow_sibling](flush_fails_beside_slow_sibling.md)

@@ -1,9 +1,10 @@
 # Independent check of the promises of 0.2.0
 
 A model that wrote none of the code listed what the brief and the manual promise. It recorded what clients sent to and received from release builds on real processes
-while nodes failed under load, and checked that record. The machine's load was 30 to 130 on 32 cores and the data was on a tmpfs, so no time here is a measurement.
+while nodes failed under load, and checked that record. The machine's load was 30 to 200 on 32 cores and the data was on a tmpfs, so no time here is a measurement.
 
-**No run lost a message, had two contents under one ID or number, a false receipt, a wrong order or a wrong plaintext.** The runs found one error in the runbook, which is fixed.
+**No run lost a message, had two contents under one ID or number, a false receipt, a wrong order or a wrong plaintext.** The runs found an error in the runbook, which is fixed, and
+[a subscription that ends](../bugs/added_sender_ends_subscription.md) instead of failing over.
 They missed a [wrong answer](../bugs/added_chain_lowers_firm_expiry.md) that the simulator led to meanwhile: no test liar reuses the name of an expired producer.
 
 ## Promises
@@ -19,7 +20,7 @@ They missed a [wrong answer](../bugs/added_chain_lowers_firm_expiry.md) that the
 | P7: bounded disk; an error, never a gap | No data directory exceeds its budget. A declared consumer never gets `OUT_OF_RANGE`, and a confirmed commit survives a restart |
 | A ready node is current | It has what `f+1` peers had 6.5 s earlier |
 | Only a liar is accused | No status names an honest node as equivocating or faulty |
-| Joining, removal, seals and retirement keep all of the above | The same checks across those changes. A sample of certificates verifies offline with the history |
+| Joining, observers, removal, seals and retirement keep all of the above | The same checks across those changes. A sample of certificates verifies offline with the history |
 | Private messages | Each listed firm gets the sender's plaintext and list of readers, and any other gets `not_reader`. Two competing publishers get one receipt and no conflict, while keys rotate |
 | Look-ups and `--since` | `GetMessage` returns what subscribers have read, and denies nothing that the node retains. `FindCursor` hides no later message |
 | `--exec` commits only what was processed | The command fails at random, and `subscribe` is killed. The successful commands have every message, in order and in whole lines |
@@ -39,15 +40,16 @@ New are the private messages and `--exec` within the same record, power losses o
 |---|---|---|---|---|---|---|---|
 | de926719 | 19 | 3; 6; 3; 7 | 499 | 75; 45 | 177; 10; 73 | 397,296 | 3,865,706 |
 | aaae4054 | 9 | 2; 5; 1; 5 | 285 | 59; 19 | 114; 6; 44 | 178,139 | 1,769,533 |
-| 9b12e291 | 23 | 6; 8; 4; 13 | 567 | 105; 58 | 208; 18; 53 | 493,504 | 4,945,553 |
+| 9b12e291 | 26 | 9; 8; 4; 15 | 653 | 127; 65 | 233; 23; 61 | 539,085 | 5,378,828 |
 
-On 9b12e291, that includes 19,048 look-ups, 36,140 decryptions and 29,156 lines through `--exec`. One run each on de926719 and 9b12e291 had real packet loss and blocked datagrams instead of proxies.
+On 9b12e291, that includes 21,508 look-ups, 40,608 decryptions, 32,512 lines through `--exec`, and three runs with an observer. One run each on de926719 and 9b12e291 had real packet loss and blocked datagrams instead of proxies.
 48 further retirements were not decided within 8 s, while the faults continued. The script then started another attempt.
 
 These runs did not pass as they were:
 
 | Runs | Result | Cause |
 |---|---|---|
+| 1, 9b12e291 | A Python subscriber got a final error when its node was cut off | **The product:** [`added_sender_ends_subscription`](../bugs/added_sender_ends_subscription.md) |
 | 1, de926719 | A recovered node never became ready, so the check for missing messages did not run | An [unsettled chain](../../docs/design/recovery.md#unsettled-chains) of a liar, as documented. Later runs would have run `settle`, but none needed it |
 | 1, 9b12e291 | A learner exited at its start, so the plan of changes did not finish | The script gave it the committee file of the previous epoch, and the error said so. The corrected script passed with that seed |
 | 1, 9b12e291 | Two receipts seemed to take nearly 8 s beside a sibling's fault | The checker timed later retries. The first receipts took 0.6 and 0.8 s |
@@ -93,6 +95,6 @@ Observations:
 
 - Anything that landed after the last build above.
 - A liar that has a removed key, reuses an expired producer, withholds an opening across an epoch, or lies about encryption keys or envelopes. The last had [an earlier check](checks-of-keys-and-privacy.md#private-messages).
-- Observers, HSMs, permissions, authority rotation, the ledger example, the dashboard, the Helm chart, systemd and archives in an object store.
+- HSMs, permissions, authority rotation, the ledger example, the dashboard, the Helm chart, systemd and archives in an object store.
 - The bound on memory, overload, clock jumps, a full file system, cuts between single peers during changes of members, and upgrades from releases before 5fc7d67.
 - More than 16 nodes, peak load, separate machines and a real power loss.
