@@ -85,7 +85,8 @@ class Deployment:
         }
         path = self.directory / firm / "values.json"
         path.write_text(json.dumps(values | overrides))
-        files = [f"--set-file={it}={path.parent}/{it}.toml" for it in ("committee", "clients")]
+        keys = [it for it in ("committee", "clients") if it not in overrides]
+        files = [f"--set-file={it}={path.parent}/{it}.toml" for it in keys]
         return self.api.run_helm("upgrade", "--install", firm, CHART, f"--values={path}", *files)
 
     def install_chart(self, firm: str, **overrides: object) -> None:
@@ -205,13 +206,26 @@ def test_changed_settings_restart_the_pods(deployment: Deployment) -> None:
         ({"nodes": [{"id": 3, "arguments": ["init"]}]}, "--restored"),
         ({"settings": "consumers = ["}, "not TOML"),
         ({"replicas": 3}, "replicas"),
+        ({"clients": ""}, "/clients"),
+        ({"clients": '[app]\nserials = ["5'}, "clients is not TOML"),
+        ({"committee": "alpha/committee.toml"}, "committee is not TOML"),
+        ({"encryption": "alpha/encryption.toml"}, "encryption is not TOML"),
+        ({"settings": 'storage.data_directory = "/data"'}, "storage.data_directory = /data"),
+        ({"nodes": [{"id": 3, "settings": "node_id = 1"}]}, "node_id = 1"),
+        ({"settings": 'listen.http = "127.0.0.1:7002"'}, "listen.http = 127.0.0.1:7002"),
+        ({"ports": {"grpc": 7000}}, "ports.grpc and ports.peer are both 7000"),
+        ({"image": {"repository": ""}}, "/image/repository"),
+        ({"resources": {"limits": {"memory": "2e9"}}}, "2e9"),
+        ({"storage": {"size": "100GiB"}}, "100GiB"),
     ],
 )
 def test_invalid_values_are_refused(
     deployment: Deployment, values: dict[str, object], expected_error: str
 ) -> None:
+    config_maps = deployment.api.list_resources("configmaps")
     result = deployment.apply_chart("alpha", **values)
     assert result.returncode != 0 and expected_error in result.stderr
+    assert deployment.api.list_resources("configmaps") == config_maps
 
 
 def test_full_node_stays_reachable_for_the_consumer_that_drains_it(deployment: Deployment) -> None:

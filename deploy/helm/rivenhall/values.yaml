@@ -14,13 +14,14 @@ nodes: []
 #    arguments: []                  # --restored, --rejoin or --adopt-archive, from its next start on
 #    serviceAnnotations: {}         # for its peer Service, such as a static address
 
-# The firm's files, passed with --set-file. Nodes reload them without a restart.
+# The firm's files, passed with --set-file at every upgrade. Nodes reload them without a restart.
 committee: ""
 clients: ""
 # encryption.toml, for private messages.
 encryption: ""
 
 # TOML for every node.toml, such as 'consumers = ["ledger"]'. A change restarts the pods in turn.
+# The chart sets node_id, [listen], and the paths of the files and of the data directory.
 settings: ""
 
 # Passes --bootstrap, which a new committee needs. With it, the loss of every firm's volumes would

@@ -1,4 +1,5 @@
 {{- include "rivenhall.validateNodes" . -}}
+{{- include "rivenhall.validateFiles" . -}}
 apiVersion: v1
 kind: ConfigMap
 metadata:
@@ -18,8 +19,7 @@ metadata:
   labels: {{- include "rivenhall.labels" . | nindent 4 }}
 data:
   committee.toml: {{ toJson .Values.committee }}
-  {{- /* A node takes a file of 0 bytes for a partly written one. */}}
-  clients.toml: {{ .Values.clients | default "\n" | toJson }}
+  clients.toml: {{ toJson .Values.clients }}
   {{- with .Values.encryption }}
   encryption.toml: {{ toJson . }}
   {{- end }}

@@ -1,3 +1,4 @@
+{{- include "rivenhall.validatePorts" . -}}
 # No Service depends on readiness. A node becomes ready only through its peers, and a full or
 # recovering one only through its consumers. Clients select among the nodes by themselves.
 apiVersion: v1
