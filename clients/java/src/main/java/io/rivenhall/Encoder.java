@@ -56,15 +56,32 @@ final class Encoder {
     return writeBytes(value.getBytes(StandardCharsets.UTF_8));
   }
 
-  Encoder writeDuration(Duration value) {
-    return writeLong(validateDuration(value).getSeconds()).writeLong(value.getNano());
+  /** Rust would read a negative value as one above 2^63. */
+  Encoder writeUnsigned(String parameter, long value) {
+    if (value < 0) {
+      throw createNegativeValueError(parameter, value);
+    }
+    return writeLong(value);
   }
 
-  static Duration validateDuration(Duration value) {
+  Encoder writeDuration(String parameter, Duration value) {
+    return writeLong(validateDuration(parameter, value).getSeconds()).writeLong(value.getNano());
+  }
+
+  Encoder writeNullableDuration(String parameter, Duration value) {
+    return writeNullable(value, (output, it) -> output.writeDuration(parameter, it));
+  }
+
+  static Duration validateDuration(String parameter, Duration value) {
     if (value.isNegative()) {
-      throw new InvalidInputException("invalid duration " + value + ": expected at least 0");
+      throw createNegativeValueError(parameter, value);
     }
     return value;
+  }
+
+  private static InvalidInputException createNegativeValueError(String parameter, Object value) {
+    return new InvalidInputException(
+        "invalid " + parameter + " " + value + ": it must not be negative");
   }
 
   Encoder writeNodeId(int node) {

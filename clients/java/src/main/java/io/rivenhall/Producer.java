@@ -21,11 +21,18 @@ public final class Producer implements AutoCloseable {
   private final long outcomesHandle;
   private final PublishQueue queue;
   private final Thread senderThread = new Thread(this::sendBatches, "rivenhall-sender");
-  private final Thread completionThread = new Thread(this::completeFutures, "rivenhall-completion");
+  private final Thread completionThread = new CompletionThread(this::completeFutures);
   private volatile Throwable abortCause;
 
   /** The lowest number without a receipt. */
   private volatile long expectedSequence;
+
+  /** Its type tells {@link #close} that the caller is an action on a future of any producer. */
+  private static final class CompletionThread extends Thread {
+    CompletionThread(Runnable task) {
+      super(task, "rivenhall-completion");
+    }
+  }
 
   private Producer(RivenhallClient client, Decoder input, long firstSequence) {
     this.client = client;
@@ -115,13 +122,14 @@ public final class Producer implements AutoCloseable {
   /**
    * Rejects new publishes, and waits until the futures of the queued messages are complete. Only
    * they and {@link #flush} report a failure. An interrupt ends the wait and stays set, and the
-   * futures then complete in the background.
+   * futures then complete in the background. So they do after a call from an action on any
+   * producer's future, which does not wait: two such actions could wait for each other.
    */
   @Override
   public void close() {
     queue.close();
     try {
-      if (!isCompletionThread()) {
+      if (!(Thread.currentThread() instanceof CompletionThread)) {
         completionThread.join();
       }
     } catch (InterruptedException error) {
@@ -328,11 +336,11 @@ public final class Producer implements AutoCloseable {
       Encoder request =
           new Encoder()
               .writeNullable(name, Encoder::writeString)
-              .writeLong(firstSequence)
-              .writeNullable(timeout, Encoder::writeDuration)
-              .writeNullable(dependencyTimeout, Encoder::writeDuration)
-              .writeNullable(failoverTimeout, Encoder::writeDuration)
-              .writeNullable(windowBytes, Encoder::writeLong)
+              .writeUnsigned("firstSequence", firstSequence)
+              .writeNullableDuration("timeout", timeout)
+              .writeNullableDuration("dependencyTimeout", dependencyTimeout)
+              .writeNullableDuration("failoverTimeout", failoverTimeout)
+              .writeNullable(windowBytes, (output, it) -> output.writeUnsigned("windowBytes", it))
               .writeNullable(attachObserved, Encoder::writeBoolean)
               .writeBoolean(requestCertificates)
               .writeNullable(preferredNode, Encoder::writeNodeId);

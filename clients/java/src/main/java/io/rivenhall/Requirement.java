@@ -23,7 +23,8 @@ public record Requirement(String firm, String producer, long producerSequence)
   }
 
   void encode(Encoder output) {
-    output.writeString(firm).writeString(producer).writeLong(producerSequence);
+    output.writeString(firm).writeString(producer);
+    output.writeUnsigned("producerSequence", producerSequence);
   }
 
   @Override

@@ -73,7 +73,7 @@ public final class RivenhallClient implements AutoCloseable {
    * @throws InterruptedException if the thread is interrupted
    */
   public NamedConsumer openConsumer(String name, Duration timeout) throws InterruptedException {
-    Encoder request = new Encoder().writeString(name).writeDuration(timeout);
+    Encoder request = new Encoder().writeString(name).writeDuration("timeout", timeout);
     Decoder response = request.callInterruptibly(Native::openConsumer, handle);
     NamedConsumer consumer = new NamedConsumer(this, response.readLong());
     return registerChild(consumer, consumer::close);
@@ -121,7 +121,7 @@ public final class RivenhallClient implements AutoCloseable {
    * @throws InterruptedException if the thread is interrupted
    */
   public Cursor getCurrentCursor(Duration timeout) throws InterruptedException {
-    Encoder request = new Encoder().writeDuration(timeout);
+    Encoder request = new Encoder().writeDuration("timeout", timeout);
     return new Cursor(request.callInterruptibly(Native::getCurrentCursor, handle));
   }
 
@@ -270,7 +270,8 @@ public final class RivenhallClient implements AutoCloseable {
 
   private Cursor findCursor(boolean isAge, Duration time, Duration timeout)
       throws InterruptedException {
-    Encoder request = new Encoder().writeBoolean(isAge).writeDuration(time).writeDuration(timeout);
+    Encoder request = new Encoder().writeBoolean(isAge);
+    request.writeDuration(isAge ? "age" : "time", time).writeDuration("timeout", timeout);
     return new Cursor(request.callInterruptibly(Native::findCursor, handle));
   }
 

@@ -52,7 +52,7 @@ public final class Subscriber implements AutoCloseable {
     if (maxCount < 1) {
       throw new InvalidInputException("invalid maxCount " + maxCount + ": expected at least 1");
     }
-    Duration remaining = Encoder.validateDuration(timeout);
+    Duration remaining = Encoder.validateDuration("timeout", timeout);
     if (!pollLock.tryLock(0, TimeUnit.NANOSECONDS)) {
       long startNanos = System.nanoTime();
       if (!pollLock.tryLock(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS)) {
@@ -61,7 +61,9 @@ public final class Subscriber implements AutoCloseable {
       remaining = timeout.minusNanos(System.nanoTime() - startNanos);
     }
     try {
-      request.writeLong(maxCount).writeDuration(remaining.isNegative() ? Duration.ZERO : remaining);
+      request
+          .writeLong(maxCount)
+          .writeDuration("timeout", remaining.isNegative() ? Duration.ZERO : remaining);
       MessageBatch batch = new MessageBatch(request.callInterruptibly(Native::poll, handle));
       cursor = batch.cursor();
       return batch;
@@ -212,12 +214,12 @@ public final class Subscriber implements AutoCloseable {
           new Encoder()
               .writeNullable(cursor, Encoder::writeCursor)
               .writeNullable(until, Encoder::writeCursor)
-              .writeNullable(idleTimeout, Encoder::writeDuration)
+              .writeNullableDuration("idleTimeout", idleTimeout)
               .writeBoolean(fromEarliest)
               .writeList(subjects, Encoder::writeString)
               .writeBoolean(requestFingerprints)
-              .writeNullable(timeout, Encoder::writeDuration)
-              .writeNullable(failoverTimeout, Encoder::writeDuration)
+              .writeNullableDuration("timeout", timeout)
+              .writeNullableDuration("failoverTimeout", failoverTimeout)
               .writeNullable(preferredNode, Encoder::writeNodeId);
       Decoder response = request.call(Native::subscribe, client.handle);
       Subscriber subscriber = new Subscriber(client, response);

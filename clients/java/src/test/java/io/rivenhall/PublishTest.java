@@ -108,6 +108,26 @@ final class PublishTest extends ClusterTest {
   }
 
   @Test
+  void errorForANegativeArgumentNamesItsParameterAndValue() {
+    Duration negative = Duration.ofSeconds(-1);
+    var publication = Publication.builder(name, toBytes(1));
+    Map<String, Executable> calls =
+        Map.of(
+            "firstSequence -1", () -> client.newProducer().name(name, -1).build(),
+            "windowBytes -1", () -> client.newProducer().windowBytes(-1).build(),
+            "producerSequence -1", publication.requires(new Requirement("a", "b", -1))::build,
+            "failoverTimeout PT-1S", () -> client.newProducer().failoverTimeout(negative).build(),
+            "idleTimeout PT-1S", () -> client.newSubscriber().idleTimeout(negative).build(),
+            "age PT-1S", () -> client.findCursor(negative, TIMEOUT),
+            "timeout PT-1S", () -> createSubscriber().poll(negative));
+    calls.forEach(
+        (expected, call) ->
+            assertEquals(
+                "invalid " + expected + ": it must not be negative",
+                assertThrows(InvalidInputException.class, call).getMessage()));
+  }
+
+  @Test
   void invalidInputHasNoEffect() throws Exception {
     Producer producer = createProducer();
     Supplier<Publication.Builder> builder = () -> Publication.builder(name, toBytes(1));

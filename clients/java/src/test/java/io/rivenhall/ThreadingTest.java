@@ -19,6 +19,8 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Phaser;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -140,6 +142,26 @@ final class ThreadingTest extends ClusterTest {
             });
     publishRequirement();
     assertEquals(4, fourth.get().producerSequence());
+  }
+
+  @Test
+  void actionsOfTwoProducersCanCloseTheirClient() throws Exception {
+    // A deadlock in the shared client would also block `closeClient`.
+    RivenhallClient owner = cluster.connect("firm-0");
+    Requirement requirement = new Requirement("firm-1", name, 1);
+    Publication publication = Publication.builder(name, toBytes(1)).requires(requirement).build();
+    Phaser actionsStarted = new Phaser(2);
+    Runnable closeOwner =
+        () -> {
+          actionsStarted.arriveAndAwaitAdvance();
+          owner.close();
+        };
+    var options = owner.newProducer().timeout(TIMEOUT).dependencyTimeout(TIMEOUT);
+    var first = options.build().publish(publication).thenRun(closeOwner);
+    var second = options.build().publish(publication).thenRun(closeOwner);
+    publishRequirement();
+    CompletableFuture.allOf(first, second).get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    owner.close();
   }
 
   @Test
