@@ -344,12 +344,14 @@ The command line's input and output, and stopping a node.
 - [socket_output_commit](socket_output_commit.md)
 - [stop_signal_ignored](stop_signal_ignored.md)
 - [version_ignores_unusable_output](version_ignores_unusable_output.md)
+- [java_close_deadlock](java_close_deadlock.md): two actions on futures closed their client, and waited for each other
 
 ## Recipes and procedures
 
 Documented steps that failed as written.
 
 - [adoption_recipe_corrupts_environment](adoption_recipe_corrupts_environment.md)
+- [chart_accepts_invalid_values](chart_accepts_invalid_values.md): an upgrade without `clients` revoked every client
 - [consumer_recipe_skips_after_restore](consumer_recipe_skips_after_restore.md)
 - [deployment_guide_stops](deployment_guide_stops.md)
 - [filtered_commit_recipe](filtered_commit_recipe.md)
