@@ -157,20 +157,31 @@ pub(super) fn run(arguments: Arguments) -> Result<()> {
     ensure!(size <= max_size, "--message-size is {size}; limits.max_payload_bytes is {max_size}");
     let min_bytes = committee.get_min_valid_budget_bytes();
     let budget_bytes = match arguments.disk_budget {
-        Some(budget) => budget.0,
+        Some(budget) => {
+            ensure!(
+                (min_bytes..MAX_BUDGET_BYTES).contains(&budget.0),
+                "--disk-budget is {budget}; expected at least {} for this committee, and below {}",
+                format_size(min_bytes),
+                ByteSize(MAX_BUDGET_BYTES)
+            );
+            budget.0
+        }
         None => {
-            let absence_s = arguments.absence.unwrap_or_default().as_secs_f64();
+            let absence = arguments.absence.unwrap_or_default();
+            let absence_s = absence.as_secs_f64();
             let is_too_small =
                 |mib| Plan::new(&arguments, &committee, mib * MIB).absence_s < absence_s;
-            (find_partition_point(MAX_BUDGET_BYTES / MIB, is_too_small) * MIB).max(min_bytes)
+            let budget_bytes = find_partition_point(MAX_BUDGET_BYTES / MIB, is_too_small) * MIB;
+            ensure!(
+                budget_bytes < MAX_BUDGET_BYTES,
+                "--absence {} needs {} or more at --rate {}",
+                humantime::format_duration(absence),
+                ByteSize(MAX_BUDGET_BYTES),
+                arguments.rate
+            );
+            budget_bytes.max(min_bytes)
         }
     };
-    ensure!(
-        (min_bytes..MAX_BUDGET_BYTES).contains(&budget_bytes),
-        "the disk budget must be at least {} for this committee, and below {}; change --absence or --disk-budget",
-        format_size(min_bytes),
-        ByteSize(MAX_BUDGET_BYTES)
-    );
     let plan = Plan::new(&arguments, &committee, budget_bytes);
     print_line(if arguments.json { serde_json::to_string(&plan)? } else { plan.format_text() })
 }

@@ -29,8 +29,8 @@ async fn budget_for_an_absence_is_the_smallest_that_covers_it() {
         ("--nodes 3 --rate 1 --absence 1h", INVALID_ARGUMENTS, "--nodes"),
         ("--nodes 4 --rate 0 --absence 1h", INVALID_ARGUMENTS, "--rate"),
         ("--nodes 4 --rate 1", INVALID_ARGUMENTS, "--absence"),
-        ("--nodes 4 --rate 1 --disk-budget 1GiB", FAILED, "at least 4096MiB"),
-        ("--nodes 4 --rate 4000000000 --absence 1000years", FAILED, "below 16.0 PiB"),
+        ("--nodes 4 --rate 1 --disk-budget 1GiB", FAILED, "1.0 GiB; expected at least 4096MiB"),
+        ("--nodes 4 --rate 4000000000 --absence 1000years", FAILED, "1000years needs 16.0 PiB"),
         ("--nodes 4 --rate 1 --absence 1h --message-size 2MiB", FAILED, "max_payload_bytes"),
     ] {
         workspace.run(&format!("capacity {arguments}")).await.expect_failure(status, &[expected]);
