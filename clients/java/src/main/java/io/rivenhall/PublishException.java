@@ -5,8 +5,13 @@ public abstract sealed class PublishException extends RivenhallException
     permits RefusedException, UnknownOutcomeException, ProducerStoppedException {
   private static final long serialVersionUID = 1;
 
+  /** The result of {@link #getCode}. */
   private final String code;
+
+  /** The result of {@link #getRootCode}. */
   private final String rootCode;
+
+  /** The result of {@link #getExpectedSequence}. */
   private final long expectedSequence;
 
   record Failure(String description, String code, String rootCode, long expectedSequence) {
