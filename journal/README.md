@@ -169,6 +169,7 @@ An entry says what the problem was, which options were tried with what results, 
 | [where-the-time-goes](measurements/where-the-time-goes.md) | The main job beside its limit, by stage and by use of the cores |
 | [reference-runs](measurements/reference-runs.md) | Each set of 64 machines: its questions and its tables |
 | [large-runs](measurements/large-runs.md) | The same for 256 to 1,000 machines |
+| [one-machine](measurements/one-machine.md) | Version 0.2.0 against the previous release and the baseline, and what stands in the way of each missed goal |
 | [roofline](measurements/roofline.md) | The limits of the network, disk and CPU, and other systems on the same machines |
 | [scale](measurements/scale.md) | Compressed acks in the log, the trials with 256 and 1,000 nodes, 64 nodes on one machine, and the limits at 10,000 |
 | [baseline](measurements/baseline.md) | The commit that later versions are measured against |
