@@ -46,7 +46,7 @@ Reservations, checks and copies, which [tokens](../decisions/tokens.md) have rep
 
 The state that outlives messages.
 
-- [added_chain_lowers_firm_expiry](added_chain_lowers_firm_expiry.md): open
+- [added_chain_lowers_firm_expiry](added_chain_lowers_firm_expiry.md): partly open
 - [existing_producer_hits_limit](existing_producer_hits_limit.md)
 - [failover_producers_block_chain](failover_producers_block_chain.md)
 - [new_producer_waits_for_large_peer](new_producer_waits_for_large_peer.md)

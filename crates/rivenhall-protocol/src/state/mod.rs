@@ -20,6 +20,7 @@ mod rules;
 mod settlement;
 mod writers;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub(crate) use self::chain::compute_cost;
@@ -72,6 +73,8 @@ pub struct DurableState {
     governance: GovernanceState,
     epochs: EpochState,
     key_directory: KeyDirectory,
+    /// O10: by the first node of a firm, the highest expiry time at which this node has forgotten producers.
+    max_firm_expiries: BTreeMap<NodeId, u64>,
     /// D3: not durable, because a pending batch repeats its search after a restart.
     new_searches: Vec<CopySearch>,
 }
@@ -99,6 +102,7 @@ impl DurableState {
             governance: GovernanceState::default(),
             epochs: EpochState { entered_epoch: committee.epoch(), ..EpochState::default() },
             key_directory: KeyDirectory::default(),
+            max_firm_expiries: BTreeMap::new(),
             new_searches: Vec::new(),
             committee,
         }
@@ -125,6 +129,7 @@ impl DurableState {
             governance,
             epochs,
             key_directory,
+            max_firm_expiries,
         } = self;
         codec::encode(&(
             CHECKPOINT_MARKER,
@@ -133,7 +138,7 @@ impl DurableState {
             (&recovery.witnessed_forks, max_legacy_heights, writers),
             (owners, pending_transfers),
             (governance, epochs, committee.list_successions()),
-            key_directory,
+            (key_directory, max_firm_expiries),
         ))
     }
 
@@ -163,6 +168,7 @@ impl DurableState {
             governance: GovernanceState::default(),
             epochs: EpochState::default(),
             key_directory: KeyDirectory::default(),
+            max_firm_expiries: BTreeMap::new(),
             new_searches: Vec::new(),
         };
         if unmarked.is_some() {
@@ -179,6 +185,7 @@ impl DurableState {
                 owners,
                 pending_transfers,
                 key_directory,
+                max_firm_expiries,
                 ..
             } = &mut state;
             let successions: Vec<_>;
@@ -187,7 +194,7 @@ impl DurableState {
                 (recovery.witnessed_forks, *max_legacy_heights, *writers),
                 (*owners, *pending_transfers),
                 (*governance, *epochs, successions),
-                *key_directory,
+                (*key_directory, *max_firm_expiries),
             ) = codec::decode(trailer)?;
             for succession in successions.iter().skip(state.committee.epoch() as usize) {
                 state.committee = state.committee.apply_succession(succession);

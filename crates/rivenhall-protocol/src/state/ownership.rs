@@ -129,6 +129,7 @@ impl DurableState {
         let is_allowed = |run: &ProducerRun| {
             is_owned(Token::from_message(run.producer, run.first_number))
                 && run.first_number > self.get_reached_number(sender, sender, run.producer)
+                && !self.may_have_forgotten(sender, run.producer)
         };
         let result = batch.validation_cache.has_tokens.unwrap_or_else(|| {
             let transfers = self.pending_transfers.by_batch.get(&(sender, height));

@@ -28,12 +28,20 @@ pub(crate) fn get_firm_expiry<'a>(
     (chain, committee): (NodeId, &Committee),
     get_header: impl Fn(NodeId) -> Option<&'a Header>,
 ) -> u64 {
+    let firm = committee.get_firm_of(chain).iter().copied();
+    let has_ended = |node| committee.is_chain_end(node, get_header(node));
+    // An added chain counts once an earlier sibling depends on it. If it counted from its first batch,
+    // that batch would not commute with a concurrent one that raises the firm's expiry time.
+    let is_counted = |added: NodeId| {
+        let earlier = firm.clone().filter(|&it| it < added && !has_ended(it));
+        let headers = earlier.filter_map(&get_header).filter(|it| !it.is_closing());
+        let dependency = headers.map(|it| it.dependencies[added]).max();
+        dependency.map_or(get_header(added).is_some(), |height| height > Height(0))
+    };
     // O10: a sealed chain uses nothing any more, and an added one adopts what its node has forgotten.
     let is_ignored = |&node: &NodeId| {
-        committee.is_chain_end(node, get_header(node))
-            || (get_header(node).is_none() && !committee.genesis().contains(node))
+        has_ended(node) || !(committee.genesis().contains(node) || is_counted(node))
     };
-    let firm = committee.get_firm_of(chain).iter().copied();
     let expiries =
         firm.clone().filter(|it| !is_ignored(it)).map(|it| get_producer_expiry(get_header(it)));
     // After closing batches alone, it would have to refuse every unnamed producer.

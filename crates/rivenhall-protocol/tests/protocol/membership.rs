@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::harness::*;
+use crate::tokens::is_acked;
 
 pub(crate) fn add_learner(id: u16, firm: u16, committee: &Committee) -> Change {
     let (name, public_key) = (format!("firm-{firm}"), create_key(id).public_key());
@@ -368,6 +369,70 @@ fn o10_heir_continues_the_producers_of_a_sealed_chain_and_passes_them_on() {
     apply_change(&mut cluster, change_roles(&[6], &[]), &[4]);
     publish_number(&mut cluster, 6, 2, &[4, 5]);
     assert_eq!(cluster.nodes[0].get_member(6).delivered_sequence.0, 1);
+}
+
+/// Returns node 3 with an empty log, in an epoch in which the added node 4 is a voter of firm 0.
+fn start_with_added_sibling(nodes_per_firm: u16) -> (Fixture, Node) {
+    let mut cluster = start_current_cluster(&create_governed_fixture(4, nodes_per_firm));
+    join_cluster(&mut cluster, 0, &[]);
+    apply_change(&mut cluster, change_roles(&[4], &[]), &[]);
+    let fixture = Fixture { committee: cluster.nodes[0].committee().clone() };
+    let node = Node::new(&fixture, 3);
+    (fixture, node)
+}
+
+/// Chain 0 creates the producer `~5-a`, and then expires it.
+fn create_expiring_chain(fixture: &Fixture) -> [Batch; 2] {
+    let first = fixture.draft_first(0).add_message(create_message("~5-a", 1, "a")).sign();
+    let expiry =
+        fixture.draft_child(&first).edit_header(|it| it.producer_expiry_unix_ms = 6).sign();
+    [first, expiry]
+}
+
+/// Delivers the batches of two chains in both orders.
+fn assert_commutative(node: &Node, [left, right]: [&[Batch]; 2]) {
+    let expected_count = node.list_delivered().len() + left.len() + right.len();
+    let [first, second] = [[left, right], [right, left]].map(|chains| {
+        let mut node = node.clone();
+        chains.into_iter().for_each(|batches| node.receive_certified_batches(batches));
+        assert_eq!(node.list_delivered().len(), expected_count);
+        node.rebuild_state(Restart::Replay)
+    });
+    assert_eq!(first.owners(), second.owners(), "the owners depend on the delivery order");
+}
+
+/// `added_chain_lowers_firm_expiry`
+#[test]
+fn o10_first_batch_of_an_added_chain_commutes_with_a_concurrent_expiry() {
+    let (fixture, node) = start_with_added_sibling(1);
+    assert_commutative(&node, [&create_expiring_chain(&fixture), &[fixture.draft_first(4).sign()]]);
+}
+
+/// The open part of `added_chain_lowers_firm_expiry`: only node 1 has delivered the added chain's batch.
+#[test]
+#[should_panic(expected = "the owners depend on the delivery order")]
+fn o10_concurrent_batches_of_two_earlier_siblings_commute() {
+    let (fixture, mut node) = start_with_added_sibling(2);
+    let first = fixture.draft_first(1).edit_header(|it| it.producer_expiry_unix_ms = 6).sign();
+    let dependent = [fixture.draft_child(&first).set_dependency(4, 1).sign()];
+    node.receive_certified_batches(&[first]);
+    node.receive_certified_batches(&[fixture.draft_first(4).sign()]);
+    assert_commutative(&node, [&create_expiring_chain(&fixture), &dependent]);
+}
+
+/// `added_chain_lowers_firm_expiry`: the header of the lying node 4 has the expiry time 0.
+#[test]
+fn o10_added_chain_cannot_create_a_forgotten_producer_again() {
+    let (fixture, mut node) = start_with_added_sibling(1);
+    let expiring = create_expiring_chain(&fixture);
+    node.receive_certified_batches(&expiring);
+    let transfer = fixture.draft_child(&expiring[1]).sign_transfer(Token::FirmNamespace, 4);
+    node.receive_certified_batches(&[transfer]);
+    for (producer, expected) in [("~5-a", false), ("~6-a", true), ("named", true)] {
+        let draft = fixture.draft_first(4).set_dependency(0, 3);
+        let batch = draft.add_message(create_message(producer, 1, "b")).sign();
+        assert_eq!(is_acked(&node, &batch), expected, "{producer}");
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ pub(crate) fn create_token(producer: &str) -> Token {
 }
 
 /// Whether each of the node's restart variants acks `batch`.
-fn is_acked(node: &Node, batch: &Batch) -> bool {
+pub(crate) fn is_acked(node: &Node, batch: &Batch) -> bool {
     let results = node.clone().list_restart_variants().map(|mut node| {
         node.receive_batches([batch]);
         node.get_member(batch.header.sender.index()).acked_height == batch.header.height
