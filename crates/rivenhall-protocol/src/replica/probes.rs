@@ -51,6 +51,8 @@ pub(super) struct Prober {
     due_peers: BTreeSet<NodeId>,
     /// Each peer's last request, and when it arrived.
     requests: BTreeMap<NodeId, (CheckRound, Duration)>,
+    /// When each peer's last deferred request arrived.
+    deferred_request_times: BTreeMap<NodeId, Duration>,
     /// The peers that get a response at once. S2: they wait while this node may lack what it has delivered.
     waiting_peers: BTreeSet<NodeId>,
     pub(super) next_probe_at: Duration,
@@ -110,7 +112,11 @@ impl Prober {
         match probe {
             Probe::Request(round) | Probe::DeferredRequest(round) => {
                 self.requests.insert(peer, (round, now));
-                self.waiting_peers.extend(matches!(probe, Probe::Request(_)).then_some(peer));
+                // A peer with a much shorter interval has a margin that does not cover this node's.
+                let is_prompt = matches!(probe, Probe::Request(_))
+                    || (self.deferred_request_times.insert(peer, now))
+                        .is_some_and(|time| 3 * (now - time) < 2 * self.get_interval(committee));
+                self.waiting_peers.extend(is_prompt.then_some(peer));
             }
             Probe::Response { round, hold_time, delivered, unix_ms } => {
                 let requested_at = Duration::from_micros(round.index);

@@ -331,3 +331,46 @@ fn c1_idle_node_of_a_large_committee_probes_each_peer_at_most_every_two_seconds(
     }
     assert!(probe_counts[1..].iter().all(|count| (4..=10).contains(count)), "{probe_counts:?}");
 }
+
+/// Every quorum includes node 1, whose own probes are 8 s apart.
+#[test]
+fn c1_peer_with_a_long_ack_interval_makes_no_node_stale() {
+    let fixture = Fixture::new();
+    let mut cluster = Cluster::new(&fixture);
+    let settings = Settings { ack_interval: Some(SECOND), ..Settings::default() };
+    cluster.nodes[1] = Cluster::with_settings(&fixture, &settings).nodes.remove(1);
+    run_without(&mut cluster, 3, 6 * SECOND);
+    for step in 0..300 {
+        run_without(&mut cluster, 3, 100 * MILLISECOND);
+        let staleness = cluster.nodes[0].replica.status_view().get_freshness().staleness;
+        assert_eq!(staleness, None, "step {step}");
+    }
+}
+
+/// All timeouts of node 0 are late, while its peers ack every 30 ms. Then its input ends.
+/// An open bug: `journal/bugs/margin_differs_between_nodes.md`.
+#[test]
+#[should_panic(expected = "current for")]
+fn c1_starved_node_without_input_does_not_extend_its_thresholds() {
+    let fixture = Fixture::with_firms(128, 1);
+    let mut node = Node::new(&fixture, 0);
+    let run_late_timeout = |node: &mut Node| {
+        node.now = node.replica.poll_timeout().max(node.now) + 100 * MILLISECOND;
+        node.advance_replica();
+        node.replica.status_view().get_freshness().staleness
+    };
+    for _ in 0..60 {
+        let counter = 1 + node.now.as_millis() as u64 / 30;
+        for peer in 1..128 {
+            node.handle_frame(peer, &fixture.sign_ack(peer, counter, &[], &[]));
+        }
+        run_late_timeout(&mut node);
+    }
+    node.replica.request_probe();
+    node.advance_replica();
+    assert_eq!([(); 3].map(|()| run_late_timeout(&mut node)), [None; 3]);
+    node.has_scripted_checks = false;
+    let cut_at = node.now;
+    while run_late_timeout(&mut node).is_none() && node.now < cut_at + 60 * SECOND {}
+    assert!(node.now < cut_at + 6 * SECOND, "current for {:?}", node.now - cut_at);
+}
