@@ -192,6 +192,7 @@ An entry says what the problem was, which options were tried with what results, 
 | [checks-of-promises](measurements/checks-of-promises.md) | The promises of 0.2.0, and an independent check of each under faults, including retirement, outlines and the runbook |
 | [checks-of-changed-tests](measurements/checks-of-changed-tests.md) | Which tests became weaker with tokens, epochs and the new dissemination, and what would restore them |
 | [checks-of-keys-and-sending](measurements/checks-of-keys-and-sending.md) | An independent reading of retirement, seals, B12, the window and headers: two hangs |
+| [checks-of-bootstrap-and-margins](measurements/checks-of-bootstrap-and-margins.md) | An independent reading of the first start, restored outlines, the margin of C1 and their changed tests: three bugs |
 | [checks-of-commits](measurements/checks-of-commits.md) | An independent reading of overlapping commits: two defects of the start, and the changed tests |
 | [checks-after-fixes](measurements/checks-after-fixes.md) | Seeds, scenarios and reproductions after a series of bug fixes |
 | [membership-searches](measurements/membership-searches.md) | Every search of the membership models |

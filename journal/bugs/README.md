@@ -118,6 +118,7 @@ Releases, holders, consumers and budgets (G1 to G6).
 - [disk_full_without_holder](disk_full_without_holder.md)
 - [expired_node_stops_consumers](expired_node_stops_consumers.md)
 - [filtered_consumer_stuck_after_lost_disk](filtered_consumer_stuck_after_lost_disk.md)
+- [full_node_misses_entry](full_node_misses_entry.md): open
 - [full_node_refuses_commits](full_node_refuses_commits.md)
 - [full_volume_after_consumer_commit](full_volume_after_consumer_commit.md)
 - [full_volume_blocks_deletion](full_volume_blocks_deletion.md)
@@ -253,6 +254,7 @@ Timeouts that a slow transfer exceeded, and nodes that stayed behind.
 - [digest_over_limited_link](digest_over_limited_link.md)
 - [follower_never_catches_up](follower_never_catches_up.md)
 - [keepalive_behind_buffered_data](keepalive_behind_buffered_data.md)
+- [margin_differs_between_nodes](margin_differs_between_nodes.md): partly open
 - [node_keepalive_ends_slow_download](node_keepalive_ends_slow_download.md)
 - [publish_over_limited_link](publish_over_limited_link.md)
 - [ready_after_pause](ready_after_pause.md): a node that resumed from a pause reported that it was ready and current

@@ -667,14 +667,16 @@ fn g1_absent_holder_is_released_by_its_own_signature_from_another_peer() {
     }
 }
 
-#[test]
-fn m6_full_node_stores_the_batches_that_its_entry_must_cover() {
-    let genesis = create_governed_fixture(4, 1);
-    let batch = genesis.create_chain(1, 1, "a").remove(0);
+/// Node 0 has space for one batch of 150 KiB above the limit for an entry, and must cover that of chain 1.
+/// It first gets one of `first_sender`.
+fn assert_full_node_enters_epoch(first_sender: u16) {
+    const SMALL_CAPACITY_BYTES: u64 = 8 << 20;
+    let (genesis, payload) = (create_governed_fixture(4, 1), "a".repeat(150 << 10));
+    let batch = genesis.create_chain(1, 1, &payload).remove(0);
     let mut node = Node::new(&genesis, 0);
-    report_disk(&mut node, CAPACITY_BYTES, CAPACITY_BYTES / 32 * 3, Some([0, 0, 1, 0]));
-    node.receive_batches([&batch]);
-    assert_eq!(node.get_member(1).stored_height, Height(0));
+    report_disk(&mut node, SMALL_CAPACITY_BYTES, SMALL_CAPACITY_BYTES / 32 * 3, Some([0, 0, 1, 0]));
+    node.receive_batches(&genesis.create_chain(first_sender, 1, &payload));
+    assert_eq!(node.get_member(first_sender.into()).stored_height, Height(0));
 
     node.receive_frame(1, &genesis.decide_change(change_window(64)).0);
     for signer in 1..4 {
@@ -684,5 +686,17 @@ fn m6_full_node_stores_the_batches_that_its_entry_must_cover() {
         );
     }
     node.receive_batches([&batch]);
-    assert_eq!(node.get_epoch(), 1);
+    assert_eq!(node.get_epoch(), 1, "the entry lacks space");
+}
+
+#[test]
+fn m6_full_node_stores_the_batches_that_its_entry_must_cover() {
+    assert_full_node_enters_epoch(1);
+}
+
+/// An open bug: `journal/bugs/full_node_misses_entry.md`.
+#[test]
+#[should_panic(expected = "the entry lacks space")]
+fn m6_liar_cannot_take_the_space_that_an_entry_needs() {
+    assert_full_node_enters_epoch(3);
 }

@@ -224,6 +224,20 @@ fn m8_removed_key_stops_its_sibling_only_until_the_retirement() {
     }
 }
 
+/// So each opening of a revoked key is of a retired epoch.
+#[test]
+fn m7_removed_key_signs_no_handover_in_a_later_epoch() {
+    let genesis = create_governed_fixture(5, 2);
+    let (_, latest) = genesis.decide_change(change_roles(&[], &[1]));
+    let parent = genesis.create_chain(0, 1, "a").remove(0);
+    let verify_handover = |writer| {
+        let opening = latest.create_handover(writer, 1, &parent, &[0, 2, 3]);
+        latest.sign_opening(&opening, &parent).verify(&latest.committee).err()
+    };
+    assert_eq!(verify_handover(0), None);
+    assert_eq!(verify_handover(1), Some(PeerFault::Signature(NodeId(1))));
+}
+
 #[test]
 fn m8_approval_stops_statements_and_openings_of_a_removed_key() {
     let (mut cluster, genesis) = remove_and_seal(|_, _| {});

@@ -45,7 +45,7 @@ pub(crate) struct History {
     pub(super) start_epochs: Vec<u64>,
     /// The added nodes that have once had every delivery while all honest nodes knew them as voters.
     pub(super) joined_nodes: BTreeSet<NodeId>,
-    /// O4: the chains of which a liar has sent a new announcement or an undelivered opening after the fault phase.
+    /// O4: the chains of which a liar has sent a new announcement or an undelivered opening long after the fault phase.
     pub(super) superseded_by_liars: BTreeSet<NodeId>,
     /// The part of `shown` that its node had confirmed.
     pub(super) confirmed: Position,

@@ -17,6 +17,8 @@ use crate::world::{World, trace};
 /// Far above what an honest run needs, so that only a permanent stall exceeds it. Liars can make
 /// each of a chain of fetches wait for a timeout.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(600);
+/// A liar that stops superseding handovers within this time after the fault phase may not stop its firm.
+const MIN_SUPERSEDING_DURATION: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) fn start_progress_check(world: &mut World) {
@@ -102,12 +104,15 @@ fn find_unresolved_producer(world: &World) -> Option<String> {
     })
 }
 
+/// Whether `signer` is a liar, and a statement that it sends now cannot be left over from the fault phase.
+pub(super) fn is_persistent_liar(world: &World, signer: NodeId) -> bool {
+    world.now.saturating_sub(world.faults_end_at) > MIN_SUPERSEDING_DURATION
+        && world.config.is_faulty(signer)
+}
+
 /// S5: a liar's opening makes its sibling drop the batches that a handover must follow, as often as it arrives.
 pub(crate) fn record_received_batch(world: &mut World, header: &Header) {
-    if world.now > world.faults_end_at
-        && header.is_opening()
-        && world.config.is_faulty(header.signer())
-    {
+    if header.is_opening() && is_persistent_liar(world, header.signer()) {
         let height = Height(world.history.chains[header.sender.index()].len() as u64);
         let delivered = world.history.get_delivered(header.sender, height);
         if delivered.is_none_or(|it| it.header().incarnation < header.incarnation) {

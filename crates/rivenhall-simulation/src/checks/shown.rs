@@ -7,6 +7,7 @@ use rivenhall_protocol::{
 };
 
 use super::history::History;
+use super::progress::is_persistent_liar;
 use crate::describe::{describe_batch, describe_heights};
 use crate::machine::Machine;
 use crate::world::World;
@@ -55,7 +56,7 @@ pub(super) fn record_announcement(
 ) {
     let is_new = world.history.announcements.insert((announcement.node, announcement.incarnation));
     let signer = announcement.get_writer().unwrap_or(announcement.node);
-    if is_new && world.now > world.faults_end_at && world.config.is_faulty(signer) {
+    if is_new && is_persistent_liar(world, signer) {
         world.history.superseded_by_liars.insert(announcement.node);
     }
     let machine = &mut world.machines[machine];

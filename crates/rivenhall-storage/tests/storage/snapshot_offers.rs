@@ -310,9 +310,8 @@ fn g5_forwarded_release_of_a_silent_member_proves_a_floor_stable() {
     assert!(!list_warnings(&cluster, RECOVERING).contains(&Warning::RejoinNeeded));
 }
 
-/// Three of five floors are beyond what `ABSENT` has, as if those peers had lost their base.
-#[test]
-fn g5_unstable_floors_permit_no_skip_until_the_absent_node_is_abandoned() {
+/// Three of five floors are beyond what `ABSENT` has, and `RECOVERING` must skip none of the rest.
+fn recover_beside_unstable_floors(may_attest: fn(&Node, &Position) -> bool) -> Cluster {
     let mut cluster = create_seven_nodes(OPTIONS);
     publish_across_departure(&mut cluster);
     cluster.falsify_offer = |sender, offer| {
@@ -320,15 +319,28 @@ fn g5_unstable_floors_permit_no_skip_until_the_absent_node_is_abandoned() {
             offer.floor.clone_from(&offer.released);
         }
     };
-    cluster.may_attest = |node, position| {
-        node.replica.durable_state().node() <= LIAR || position[NodeId(0)] >= Height(35)
-    };
+    cluster.may_attest = may_attest;
     replace_disk(&mut cluster, RECOVERING);
     restart_with_rejoin(&mut cluster, RECOVERING);
     run_for(&mut cluster, 65);
     assert!(
         !cluster.nodes[RECOVERING.index()].reader.get_earliest_cursor().covers(create_id(0, 31))
     );
+    cluster
+}
+
+#[test]
+fn g5_peers_with_unstable_floors_attest_a_stable_snapshot() {
+    let cluster = recover_beside_unstable_floors(|_, _| true);
+    assert_eq!(cluster.nodes[RECOVERING.index()].reader.get_delivered_cursor(), cluster.published);
+}
+
+/// Those three peers attest nothing below their floors, as if they had lost their base.
+#[test]
+fn g5_unstable_floors_permit_no_skip_until_the_absent_node_is_abandoned() {
+    let mut cluster = recover_beside_unstable_floors(|node, position| {
+        node.replica.durable_state().node() <= LIAR || position[NodeId(0)] >= Height(35)
+    });
     assert_eq!(list_warnings(&cluster, RECOVERING), [Warning::SnapshotHeld(ABSENT)]);
     let replica = &mut cluster.nodes[RECOVERING.index()].replica;
     replica.set_abandoned(CommitId(0), &Holder::Node(ABSENT), true).unwrap();
