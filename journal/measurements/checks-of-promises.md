@@ -4,7 +4,7 @@ A model that wrote none of the code listed what the brief and the manual promise
 while nodes failed under load, and checked that record. The machine's load was 30 to 200 on 32 cores and the data was on a tmpfs, so no time here is a measurement.
 
 **No run lost a message, had two contents under one ID or number, a false receipt, a wrong order or a wrong plaintext.** The runs found an error in the runbook, which is fixed, and
-[a subscription that ends](../bugs/added_sender_ends_subscription.md) instead of failing over.
+two cases in which a client reports a final error instead of retrying: [a subscription](../bugs/added_sender_ends_subscription.md) and [a private message](../bugs/epoch_change_refuses_private_message.md).
 They missed a [wrong answer](../bugs/added_chain_lowers_firm_expiry.md) that the simulator led to meanwhile: no test liar reuses the name of an expired producer.
 
 ## Promises
@@ -41,15 +41,18 @@ New are the private messages and `--exec` within the same record, power losses o
 | de926719 | 19 | 3; 6; 3; 7 | 499 | 75; 45 | 177; 10; 73 | 397,296 | 3,865,706 |
 | aaae4054 | 9 | 2; 5; 1; 5 | 285 | 59; 19 | 114; 6; 44 | 178,139 | 1,769,533 |
 | 9b12e291 | 26 | 9; 8; 4; 15 | 653 | 127; 65 | 233; 23; 61 | 539,085 | 5,378,828 |
+| 36357255 | 7 | 2; 3; 1; 5 | 194 | 32; 20 | 53; 4; 13 | 123,156 | 1,260,497 |
 
 On 9b12e291, that includes 21,508 look-ups, 40,608 decryptions, 32,512 lines through `--exec`, and three runs with an observer. One run each on de926719 and 9b12e291 had real packet loss and blocked datagrams instead of proxies.
-48 further retirements were not decided within 8 s, while the faults continued. The script then started another attempt.
+55 further retirements were not decided within 8 s, while the faults continued. The script then started another attempt.
 
 These runs did not pass as they were:
 
 | Runs | Result | Cause |
 |---|---|---|
 | 1, 9b12e291 | A Python subscriber got a final error when its node was cut off | **The product:** [`added_sender_ends_subscription`](../bugs/added_sender_ends_subscription.md) |
+| 1, 36357255 | A private message was refused during a change | **The product:** [`epoch_change_refuses_private_message`](../bugs/epoch_change_refuses_private_message.md) |
+| 1, 36357255 | Two producers never finished | The script had removed both nodes of their firm. Checked afterwards, no subscriber lacked a message |
 | 1, de926719 | A recovered node never became ready, so the check for missing messages did not run | An [unsettled chain](../../docs/design/recovery.md#unsettled-chains) of a liar, as documented. Later runs would have run `settle`, but none needed it |
 | 1, 9b12e291 | A learner exited at its start, so the plan of changes did not finish | The script gave it the committee file of the previous epoch, and the error said so. The corrected script passed with that seed |
 | 1, 9b12e291 | Two receipts seemed to take nearly 8 s beside a sibling's fault | The checker timed later retries. The first receipts took 0.6 and 0.8 s |
@@ -61,7 +64,7 @@ These runs did not pass as they were:
 A power loss above keeps the first write whose sync hangs. The testbed discards everything that is unsynced, which is what [sending before the sync](../decisions/sending-before-sync.md) must survive.
 Each random scenario had 8 nodes, a lying sibling, and power losses after slow syncs. Meanwhile a learner joined, and the liar was removed, sealed and retired.
 
-All 10 passed on 9b12e291, with 90 power losses of up to six nodes, and 178,800 messages. So did 10 of 12 on de926719. The other two ended when the testbed's call to node 0, which had no fault, took 3 s during a seal.
+All 10 passed on 9b12e291, with 90 power losses of up to six nodes, and 178,800 messages. So did 4 of 4 on 36357255, and 10 of 12 on de926719. The other two ended when the testbed's call to node 0, which had no fault, took 3 s during a seal.
 The likely cause is the testbed, which starts processes with a blocking call in the task that waits for that response. In both runs, node 0 logged no reconnection of the restarted nodes for the last 4 to 7 s, and the nodes were starved of CPU.
 One of the two was repeated, and passed. In 18 later runs, a separate process polled node 0's status, which never took over 1.9 s. No failure occurred then, so this is an inference.
 
@@ -79,7 +82,7 @@ One of the two was repeated, and passed. In 18 later runs, a separate process po
 | Do liars' undeliverable batches stop others? | Five liars of 16 publish in turn and then invent dependencies, with budgets of 64 MiB | de926719: passed | Passed |
 | Is the Java client exactly once? | Two publishers of one producer and three subscribers are killed about 70 times, beside crashes, pauses, lost disks and private messages | The jar of a46d6fb8: 21,330 numbers | That of 2fb8059c: 25,225 numbers |
 | Does `tests/released/upgrade_under_load.py` pass? | Three new seeds | | 3 of 3 |
-| Does the runbook work? | All 29 shell blocks, unchanged, in one cluster of five to six firms that keep publishing. `systemctl` is a shell function | de926719: one block failed | 29 of 29, and every ledger is complete |
+| Does the runbook work? | All 29 shell blocks, unchanged, in one cluster of five to six firms that keep publishing. `systemctl` is a shell function | de926719: one block failed | 29 of 29, and every ledger is complete. The same on 36357255 |
 
 **The runbook's error.** After any change of the committee, `evidence verify` failed with a firm's original `committee.toml`, which the manual allows it to keep. The runbook's own test had a committee in epoch 0.
 7749f27b fetches the file first.
@@ -93,7 +96,7 @@ Observations:
 
 ## Not covered
 
-- Anything that landed after the last build above.
+- Anything that landed after 36357255, including the fix for an added chain's expiry time.
 - A liar that has a removed key, reuses an expired producer, withholds an opening across an epoch, or lies about encryption keys or envelopes. The last had [an earlier check](checks-of-keys-and-privacy.md#private-messages).
 - HSMs, permissions, authority rotation, the ledger example, the dashboard, the Helm chart, systemd and archives in an object store.
 - The bound on memory, overload, clock jumps, a full file system, cuts between single peers during changes of members, and upgrades from releases before 5fc7d67.
