@@ -1,4 +1,4 @@
-# Bug: added_sender_ends_subscription (open)
+# Bug: added_sender_ends_subscription (fixed)
 
 Found by an [independent check](../measurements/checks-of-promises.md) on 9b12e291, in a random run with changes of members.
 
@@ -10,6 +10,8 @@ calls, so the subscriber then decodes the batch with the old committee, and blam
 
 Receipts, `after` and look-ups call `resolve_sender` in the same way. Those paths were not run.
 
-**Possible fix** (not tried). Return the temporary error of the request while the sender is still unknown, so that the stream is opened again.
+**Fix.** While the sender is unknown, or a proof does not verify, the error is temporary unless the node that sent the response has answered the request for the history. A sibling's answer
+does not count, because it may lag. For an ID from the application, any node's answer counts. Subscribers, producers and `find_cursor` retry until their timeout, and other look-ups return `Unavailable`.
+The subscriber needs its own deadline for this, since each stream opens successfully.
 
-**Test.** `tests/known_bugs/scripts/added_sender_ends_subscription.py`, which passes with `--control`.
+**Test.** `crates/rivenhall-client/tests/client/history.rs`, with scripted nodes.

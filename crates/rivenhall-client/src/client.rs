@@ -51,7 +51,7 @@ impl Client {
         match client.call_any_node(Duration::ZERO, request_availability).await {
             Err(error) if !error.is_temporary() => return Err(error),
             Ok((_, status)) if status.decided_epoch > client.committee().epoch() => {
-                client.update_committee().await
+                client.update_committee().await;
             }
             _ => {}
         }
@@ -93,7 +93,8 @@ impl Client {
             connection.get_status(proto::GetStatusRequest::default()).await
         };
         let (_, status) = self.call_any_node(Duration::MAX, request_status).await?;
-        self.resolve_sender(status.members.last().map(|member| member.node)).await;
+        // The status is valid even if the history is unavailable.
+        let _ = self.resolve_sender(status.members.last().map(|member| member.node), None).await;
         Ok(status)
     }
 
@@ -118,10 +119,11 @@ impl Client {
             connection.get_evidence(proto::GetEvidenceRequest { node: node.0.into() }).await
         };
         let (source, response) = self.call_any_node(Duration::MAX, request_evidence).await?;
-        let verify = || async { verify_evidence(&response.evidence_json, node, self.committee()) };
-        self.verify_with_history(verify)
-            .await
-            .map_err(|cause| Error::new_invalid_response(source, cause))
+        let verify = || async {
+            verify_evidence(&response.evidence_json, node, self.committee())
+                .map_err(|cause| Error::new_invalid_response(source, cause))
+        };
+        self.verify_with_history(source, verify).await
     }
 
     /// Lets `node` publish after a disk loss, although its status names an unsettled chain. `cursor`

@@ -1,6 +1,6 @@
 //! Changes of the committee: how a client follows them, and an operator's calls.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::StreamExt;
@@ -43,28 +43,60 @@ impl Client {
     }
 
     /// M14: fetches and verifies the changes of the committee. Any node may lag, so it asks all, until one
-    /// has a later epoch. After a failure, the caller reports what it has failed to verify.
-    pub(crate) async fn update_committee(&self) {
+    /// has a later epoch. Returns the temporary error of each node that has not answered.
+    pub(crate) async fn update_committee(&self) -> BTreeMap<NodeId, Error> {
         let epoch = self.committee().epoch();
         let request = proto::GetGovernanceRequest { history_only: true };
         let call =
             &|mut connection: GrpcClient| async move { connection.get_governance(request).await };
-        let calls = self
-            .select_each_node()
-            .into_iter()
-            .map(|mut it| async move { it.call_without_failover(call).await });
-        let mut responses = FuturesUnordered::from_iter(calls);
+        let calls = self.select_each_node().into_iter().map(|mut selector| async move {
+            (selector.endpoint().node, selector.call_without_failover(call).await)
+        });
+        let (mut responses, mut errors) = (FuturesUnordered::from_iter(calls), BTreeMap::new());
         while self.committee().epoch() == epoch
-            && let Some(response) = responses.next().await
+            && let Some((node, response)) = responses.next().await
         {
-            let _ = response.map(|response| self.verify_report(&response));
+            match response {
+                Ok(response) => drop(self.verify_report(&response)),
+                Err(error) if error.is_temporary() => drop(errors.insert(node, error)),
+                Err(_) => {}
+            }
         }
+        errors
     }
 
-    /// M11: a later epoch may have added the sender of a message.
-    pub(crate) async fn resolve_sender(&self, max_sender: Option<u32>) {
-        if max_sender.is_some_and(|sender| sender as usize >= self.committee().size()) {
-            self.update_committee().await;
+    /// Returns whether the committee has advanced. If not, this fails with a temporary error unless the
+    /// `source` of what is being checked has answered, because its siblings may lag. For the
+    /// application's input, `source` is `None`, and any node's answer suffices.
+    async fn advance_committee(&self, epoch: u64, source: Option<NodeId>) -> Result<bool, Error> {
+        let mut errors = self.update_committee().await;
+        if self.committee().epoch() > epoch {
+            return Ok(true);
+        }
+        let error = match source {
+            Some(node) => errors.remove(&node),
+            None if errors.len() == self.node_ids().len() => errors.into_values().next(),
+            None => None,
+        };
+        error.map_or(Ok(false), |error| {
+            Err(Error::Unavailable(format!("cannot fetch the committee's history: {error}")))
+        })
+    }
+
+    /// M11: a later epoch may have added the sender of a message. Fails like [`Self::advance_committee`].
+    /// A sender that is still unknown after a success is invalid, which the caller reports.
+    pub(crate) async fn resolve_sender(
+        &self,
+        max_sender: Option<u32>,
+        source: Option<NodeId>,
+    ) -> Result<(), Error> {
+        loop {
+            let committee = self.committee();
+            if max_sender.is_none_or(|sender| (sender as usize) < committee.size())
+                || !self.advance_committee(committee.epoch(), source).await?
+            {
+                return Ok(());
+            }
         }
     }
 
@@ -77,20 +109,20 @@ impl Client {
         self.committee().max_limits().max_payload_bytes
     }
 
-    /// Repeats a failed `verify` if the committee has changed.
-    pub(crate) async fn verify_with_history<T, E, F: Future<Output = Result<T, E>>>(
+    /// Repeats a failed `verify` of a response from `source` while the committee advances. Fails like
+    /// [`Self::advance_committee`], or else with the error of `verify`.
+    pub(crate) async fn verify_with_history<T, F: Future<Output = Result<T, Error>>>(
         &self,
+        source: NodeId,
         verify: impl Fn() -> F,
-    ) -> Result<T, E> {
-        let epoch = self.committee().epoch();
-        let result = verify().await;
-        if result.is_err() {
-            self.update_committee().await;
-            if self.committee().epoch() > epoch {
-                return verify().await;
+    ) -> Result<T, Error> {
+        loop {
+            let epoch = self.committee().epoch();
+            let result = verify().await;
+            if result.is_ok() || !self.advance_committee(epoch, Some(source)).await? {
+                return result;
             }
         }
-        result
     }
 
     fn verify_report(

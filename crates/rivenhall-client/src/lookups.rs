@@ -80,8 +80,9 @@ impl Client {
         let verify = || async {
             let verifier = &mut CertificateVerifier::new(self.committee());
             verify_certificate(&response.certificate, key, verifier)
+                .map_err(create_error_mapper(node))
         };
-        self.verify_with_history(verify).await.map_err(create_error_mapper(node))
+        self.verify_with_history(node, verify).await
     }
 
     /// Returns the cursor after which a subscription gets everything that one node has delivered
@@ -95,15 +96,18 @@ impl Client {
         let request_cursor = |mut connection: GrpcClient| async move {
             connection.find_cursor(proto::FindCursorRequest { time }).await
         };
-        let call_nodes = || async { vec![self.call_for_stored_data(request_cursor).await] };
-        let (node, response) = retry_until_any_success(timeout, call_nodes).await?.remove(0);
-        self.decode_node_cursor(node, &response.cursor).await
+        let fetch_cursor = || async {
+            let (node, response) = self.call_for_stored_data(request_cursor).await?;
+            self.decode_node_cursor(node, &response.cursor).await
+        };
+        let call_nodes = || async { vec![fetch_cursor().await] };
+        Ok(retry_until_any_success(timeout, call_nodes).await?.remove(0))
     }
 
     /// Only a node can tell whether a firm has joined since the client's last epoch.
     async fn validate_key(&self, key: MessageKey) -> Result<MessageKey, Error> {
         if let MessageKey::Id(id) = key {
-            self.resolve_sender(Some(id.sender.0.into())).await;
+            self.resolve_sender(Some(id.sender.0.into()), None).await?;
             key.validate(self.committee())?;
         }
         Ok(key)
@@ -114,7 +118,7 @@ impl Client {
         node: NodeId,
         entries: &[proto::MessageId],
     ) -> Result<Cursor, Error> {
-        self.resolve_sender(entries.iter().map(|id| id.sender).max()).await;
+        self.resolve_sender(entries.iter().map(|id| id.sender).max(), Some(node)).await?;
         (decode_cursor(entries).and_then(|it| it.validate(self.committee()).map(|()| it)))
             .map_err(create_error_mapper(node))
     }

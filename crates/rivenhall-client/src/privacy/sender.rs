@@ -141,7 +141,7 @@ impl Client {
                     .map_err(|cause| Error::new_invalid_response(selector.endpoint().node, cause))
             };
             remaining_count -= 1;
-            match self.verify_with_history(verify).await {
+            match self.verify_with_history(selector.endpoint().node, verify).await {
                 Ok((epoch, keys)) => {
                     self.encryptor.cache.lock().replace_keys(fetch_time, epoch, keys);
                     return Ok(());

@@ -274,12 +274,12 @@ impl Attempt<'_> {
         match response.result {
             Some(Certified(proto::ReceiptBatch { receipts })) if !receipts.is_empty() => {
                 let senders = receipts.iter().filter_map(|receipt| Some(receipt.id?.sender));
-                self.shared.client.resolve_sender(senders.max()).await;
+                self.shared.client.resolve_sender(senders.max(), Some(node)).await?;
                 let mut results = self.decode_receipts(&receipts).map_err(to_error)?;
                 if self.shared.options.request_certificates {
                     let verify =
                         || self.verify_certificates(name, results.clone(), receipts.clone());
-                    results = self.shared.client.verify_with_history(verify).await?;
+                    results = self.shared.client.verify_with_history(node, verify).await?;
                 }
                 let observed = &self.shared.client.observed;
                 observed.extend(results.iter().map(|result| result.receipt.id));

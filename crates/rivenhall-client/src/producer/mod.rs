@@ -24,6 +24,7 @@ use self::draft::Draft;
 pub use self::options::ProducerOptions;
 use self::retry::RetryLoop;
 use self::window::Window;
+use crate::consumer::retry_until_any_success;
 use crate::outcome::get_refusal_code;
 use crate::pool::Role;
 use crate::{Client, Error, Failure, FailureReason, PendingOutcome, Publication};
@@ -99,15 +100,19 @@ impl Producer {
     }
 
     /// Gives `publication` the next number and queues it. This waits only for space in the window,
-    /// and for the keys of a private message's readers; await the result for the outcome.
+    /// for the keys of a private message's readers, and for the committee's history if `after` names an
+    /// unknown sender; await the result for the outcome.
     ///
     /// Cancel-safe: a message is queued only if this future completes.
     pub async fn publish(&self, publication: Publication) -> PendingOutcome {
         let client = &self.shared.client;
-        client.resolve_sender(publication.after.iter().map(|id| id.sender.0.into()).max()).await;
         let mut size_bytes = publication.estimate_size_bytes();
         let mut draft = Draft::from(publication);
-        if let Err(reason) = self.select_session(&mut draft).await {
+        let preparation = async {
+            self.resolve_senders(&draft.publication).await?;
+            self.select_session(&mut draft).await
+        };
+        if let Err(reason) = preparation.await {
             return self.shared.window.lock().refuse_draft(&draft, reason);
         }
         client.resolve_payload_limit(draft.count_limited_bytes()).await;
@@ -124,6 +129,21 @@ impl Producer {
             self.shared.changed.notify_one();
             return pending;
         }
+    }
+
+    /// Fetches the history if `after` names an unknown sender, unless the producer is stopped.
+    async fn resolve_senders(&self, publication: &Publication) -> Result<(), FailureReason> {
+        let (client, timeout) = (&self.shared.client, self.shared.options.timeout);
+        let max_sender = publication.after.iter().map(|id| id.sender).max();
+        if max_sender.is_none_or(|it| client.committee().contains(it)) || self.is_stopped() {
+            return Ok(());
+        }
+        let max_sender = max_sender.map(|sender| sender.0.into());
+        let resolve = || async { vec![client.resolve_sender(max_sender, None).await] };
+        let result = Box::pin(retry_until_any_success(timeout, resolve)).await;
+        result
+            .map(drop)
+            .map_err(|error| FailureReason::Timeout { timeout, cause: Arc::new(error.into()) })
     }
 
     /// A stopped producer refuses the message anyway, so it does not wait for keys.

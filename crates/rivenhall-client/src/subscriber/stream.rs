@@ -34,7 +34,7 @@ const FAILOVER_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// For a node with a queue of handshakes. It is a limit because a proxy can look like such a node.
 const MAX_TIMEOUT_EXTENSIONS: u32 = 3;
 
-/// Between two attempts to start at the node with the longest history.
+/// Between two attempts to start at the node with the longest history, or to resolve a sender.
 const START_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// Responses that wait for the application; beyond that, HTTP/2 flow control holds the node back.
@@ -63,6 +63,15 @@ pub(super) struct SubscriptionStream {
     stall_factor: u32,
     /// The node that sent the last batch, if it was not ready then.
     slow_node: Option<NodeId>,
+    /// Ends the retries after [`StreamEnd::UnresolvedSender`]. A decoded batch clears it.
+    history_deadline: Option<Instant>,
+}
+
+enum StreamEnd {
+    /// This other node is ready, and the selected one is not.
+    ReadyNode(NodeId),
+    /// A response names an unknown sender, and its node has not answered the request for the history.
+    UnresolvedSender(Error),
 }
 
 struct OpenStream {
@@ -89,6 +98,7 @@ impl SubscriptionStream {
             progress,
             stall_factor: 1,
             slow_node: None,
+            history_deadline: None,
         }
     }
 
@@ -136,9 +146,22 @@ impl SubscriptionStream {
             if self.options.from_earliest && matches!(result, Err(Error::Deleted(_))) {
                 continue;
             }
-            self.options.from_earliest = false;
+            self.options.from_earliest &= matches!(result, Ok(StreamEnd::UnresolvedSender(_)));
             match result {
-                Ok(ready_node) => {
+                Ok(StreamEnd::UnresolvedSender(error)) => {
+                    let now = Instant::now();
+                    let deadline = compute_deadline(now, self.options.timeout);
+                    if *self.history_deadline.get_or_insert(deadline) <= now {
+                        return Err(error);
+                    }
+                    tracing::debug!(%error, "resuming a subscription");
+                    self.selector.delay_node(START_RETRY_DELAY);
+                    // With `from_earliest`, only `open_on_any_node` may leave the longest history.
+                    if !self.options.from_earliest {
+                        self.selector.select_next_node();
+                    }
+                }
+                Ok(StreamEnd::ReadyNode(ready_node)) => {
                     // A node that sends batches is left only for one that needs no extended call timeout.
                     is_optional_failover = self.slow_node == Some(self.selector.endpoint().node);
                     self.selector.select_node(ready_node);
@@ -226,8 +249,7 @@ impl SubscriptionStream {
         Ok(())
     }
 
-    /// Returns another node once that is ready and this one is not.
-    async fn receive_responses(&mut self, stream: OpenStream) -> Result<NodeId, Error> {
+    async fn receive_responses(&mut self, stream: OpenStream) -> Result<StreamEnd, Error> {
         let OpenStream { first_response: mut response, mut responses } = stream;
         let endpoint = self.selector.endpoint().clone();
         let (client, progress) = (self.client.clone(), self.progress.subscribe());
@@ -245,14 +267,17 @@ impl SubscriptionStream {
                 self.client.observed.extend(cursor.entries());
             }
             let is_healthy = response.ready && response.waiting_for.is_none();
-            client.resolve_sender(response.batches.iter().map(|batch| batch.sender).max()).await;
+            let max_sender = response.batches.iter().map(|batch| batch.sender).max();
+            if let Err(error) = client.resolve_sender(max_sender, Some(endpoint.node)).await {
+                return Ok(StreamEnd::UnresolvedSender(error));
+            }
             let (mut messages, batch_ends) = (self.decode_response(response))
                 .map_err(|cause| Error::new_invalid_response(endpoint.node, cause))?;
             (client.decrypt_messages(&mut messages, self.options.timeout).await)
                 .map_err(|cause| Error::new_invalid_response(endpoint.node, cause))?;
             self.options.from_earliest &= messages.is_empty();
             if !batch_ends.is_empty() {
-                self.stall_factor = 1;
+                (self.stall_factor, self.history_deadline) = (1, None);
                 self.slow_node = (!is_healthy).then_some(endpoint.node);
             }
             let is_slowness_tolerated = !is_healthy
@@ -282,7 +307,9 @@ impl SubscriptionStream {
             };
             tokio::select! {
                 biased;
-                Some(node) = OptionFuture::from(search.as_mut().as_pin_mut()) => return Ok(node),
+                Some(node) = OptionFuture::from(search.as_mut().as_pin_mut()) => {
+                    return Ok(StreamEnd::ReadyNode(node));
+                }
                 item = responses.message() => response = require_response(&endpoint, item)?,
                 () = stall, if has_other_node => {
                     return Err(Error::Unavailable(format!("{endpoint} has stopped sending")));

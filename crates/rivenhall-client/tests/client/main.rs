@@ -5,6 +5,7 @@ mod connections;
 mod consumers;
 mod failover;
 mod freshness;
+mod history;
 mod links;
 mod outcomes;
 mod overload;

@@ -56,6 +56,8 @@ pub(crate) struct ScriptedNode {
     /// Commits get no response while this is true.
     pub(crate) is_sync_stalled: watch::Sender<bool>,
     pub(crate) commit_delay: watch::Sender<std::time::Duration>,
+    /// Whether requests for the committee's history fail with `UNAVAILABLE`, or get an empty report.
+    pub(crate) is_history_unavailable: watch::Sender<bool>,
     publish_calls: mpsc::Receiver<PublishCall>,
     subscribe_calls: mpsc::Receiver<SubscribeCall>,
     /// One thread, so that blocking it pauses the server and dropping it closes every socket.
@@ -74,6 +76,7 @@ impl ScriptedNode {
         let (status, commit_error) = (watch::Sender::default(), watch::Sender::default());
         let is_sync_stalled = watch::Sender::default();
         let commit_delay = watch::Sender::default();
+        let is_history_unavailable = watch::Sender::default();
         let status_count = Arc::<AtomicUsize>::default();
         let service = BroadcastServiceServer::new(Service {
             node,
@@ -82,6 +85,7 @@ impl ScriptedNode {
             commit_error: commit_error.subscribe(),
             is_sync_stalled: is_sync_stalled.subscribe(),
             commit_delay: commit_delay.subscribe(),
+            is_history_unavailable: is_history_unavailable.subscribe(),
             publish_sender,
             subscribe_sender,
         });
@@ -100,6 +104,7 @@ impl ScriptedNode {
             commit_error,
             is_sync_stalled,
             commit_delay,
+            is_history_unavailable,
             publish_calls,
             subscribe_calls,
             runtime: Some(runtime),
@@ -268,6 +273,7 @@ struct Service {
     commit_error: watch::Receiver<Option<Status>>,
     is_sync_stalled: watch::Receiver<bool>,
     commit_delay: watch::Receiver<std::time::Duration>,
+    is_history_unavailable: watch::Receiver<bool>,
     publish_sender: mpsc::Sender<PublishCall>,
     subscribe_sender: mpsc::Sender<SubscribeCall>,
 }
@@ -364,6 +370,16 @@ impl BroadcastService for Service {
         let delay = *self.commit_delay.borrow();
         tokio::time::sleep(delay).await;
         self.commit_error.borrow().clone().map_or(Ok(Response::new(Default::default())), Err)
+    }
+
+    async fn get_governance(
+        &self,
+        _: Request<proto::GetGovernanceRequest>,
+    ) -> Result<Response<proto::GetGovernanceResponse>, Status> {
+        match *self.is_history_unavailable.borrow() {
+            true => Err(Status::unavailable("no history")),
+            false => Ok(Response::new(Default::default())),
+        }
     }
 
     async fn get_evidence(
