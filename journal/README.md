@@ -195,4 +195,5 @@ An entry says what the problem was, which options were tried with what results, 
 | [checks-of-bootstrap-and-margins](measurements/checks-of-bootstrap-and-margins.md) | An independent reading of the first start, restored outlines, the margin of C1 and their changed tests: three bugs |
 | [checks-of-commits](measurements/checks-of-commits.md) | An independent reading of overlapping commits: two defects of the start, and the changed tests |
 | [checks-after-fixes](measurements/checks-after-fixes.md) | Seeds, scenarios and reproductions after a series of bug fixes |
+| [checks-of-scenarios](measurements/checks-of-scenarios.md) | Every one-machine scenario on a saturated machine, and the regression scripts of earlier bugs, on 0.2.0 |
 | [membership-searches](measurements/membership-searches.md) | Every search of the membership models |

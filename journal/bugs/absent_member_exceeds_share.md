@@ -28,3 +28,5 @@ Found by a model tester that ran the scenarios. The bug is open.
 - **That replacement was rejected** by an [independent check](../measurements/changed-tests.md): it passes only by diluting the fixed overhead.
   Both versions ran once at 4f361cd with `--max-backlog 2000`, at a load average near 100. Neither had a violation or `SHARE_EXCEEDED`, and both failed on
   other refusals. The original did not drain either: its publishers got `TOO_OLD_TO_COMPARE` 566 times, probably for messages that were already compacted.
+- **On 0.2.0 the scenario no longer shows it.** Three runs on a [quiet machine](../measurements/one-machine.md#faults-and-clients) had no refusal, and one on a
+  [saturated machine](../measurements/checks-of-scenarios.md) no `SHARE_EXCEEDED`. Which change made the load fit is unknown. No run has tried a lower rate, at which the overhead per batch is larger.
