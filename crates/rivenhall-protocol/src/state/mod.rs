@@ -3,6 +3,7 @@
 
 mod chain;
 mod confirmation;
+mod firm_expiry;
 mod governance;
 pub(crate) mod legacy;
 pub(crate) mod logged_ack;
@@ -20,7 +21,6 @@ mod rules;
 mod settlement;
 mod writers;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub(crate) use self::chain::compute_cost;
@@ -73,8 +73,6 @@ pub struct DurableState {
     governance: GovernanceState,
     epochs: EpochState,
     key_directory: KeyDirectory,
-    /// O10: by the first node of a firm, the highest expiry time at which this node has forgotten producers.
-    max_firm_expiries: BTreeMap<NodeId, u64>,
     /// D3: not durable, because a pending batch repeats its search after a restart.
     new_searches: Vec<CopySearch>,
 }
@@ -102,7 +100,6 @@ impl DurableState {
             governance: GovernanceState::default(),
             epochs: EpochState { entered_epoch: committee.epoch(), ..EpochState::default() },
             key_directory: KeyDirectory::default(),
-            max_firm_expiries: BTreeMap::new(),
             new_searches: Vec::new(),
             committee,
         }
@@ -129,7 +126,6 @@ impl DurableState {
             governance,
             epochs,
             key_directory,
-            max_firm_expiries,
         } = self;
         codec::encode(&(
             CHECKPOINT_MARKER,
@@ -138,7 +134,7 @@ impl DurableState {
             (&recovery.witnessed_forks, max_legacy_heights, writers),
             (owners, pending_transfers),
             (governance, epochs, committee.list_successions()),
-            (key_directory, max_firm_expiries),
+            key_directory,
         ))
     }
 
@@ -168,7 +164,6 @@ impl DurableState {
             governance: GovernanceState::default(),
             epochs: EpochState::default(),
             key_directory: KeyDirectory::default(),
-            max_firm_expiries: BTreeMap::new(),
             new_searches: Vec::new(),
         };
         if unmarked.is_some() {
@@ -185,7 +180,6 @@ impl DurableState {
                 owners,
                 pending_transfers,
                 key_directory,
-                max_firm_expiries,
                 ..
             } = &mut state;
             let successions: Vec<_>;
@@ -194,7 +188,7 @@ impl DurableState {
                 (recovery.witnessed_forks, *max_legacy_heights, *writers),
                 (*owners, *pending_transfers),
                 (*governance, *epochs, successions),
-                (*key_directory, *max_firm_expiries),
+                *key_directory,
             ) = codec::decode(trailer)?;
             for succession in successions.iter().skip(state.committee.epoch() as usize) {
                 state.committee = state.committee.apply_succession(succession);
@@ -296,6 +290,12 @@ impl DurableState {
 
     fn deliver_next(&mut self, delivery: &Delivery) {
         let chain = &mut self.chains[delivery.chain.index()];
+        let next = chain.get_pending(delivery.height).expect("the batch is stored");
+        self.owners.past_expiries.apply_batch(
+            chain.delivered_header(),
+            &next.header,
+            &self.committee,
+        );
         let batch = chain.deliver_next();
         chain.conflict_count += delivery.conflict_count;
         chain.producers.insert_batch(&delivery.producers);

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::firm_expiry::PastExpiries;
 use super::owner_table::{Assignment, OwnerTable};
 use crate::membership::committee::Committee;
 use crate::types::chain_vector::Position;
@@ -29,13 +30,16 @@ pub struct Owners {
     /// By the first node of each firm with siblings. What a later epoch adds gets its entry when a batch
     /// first changes it, so that no node's latest epoch affects the encoding.
     tables: BTreeMap<NodeId, OwnerTable>,
+    /// O10: decides which entries of `tables` have expired.
+    pub(crate) past_expiries: PastExpiries,
 }
 
 impl Owners {
     /// The owners before the first batch. Legacy batches (U1) do not change them.
     pub fn new(committee: &Committee) -> Self {
         let firms = list_firms_with_siblings(committee.genesis());
-        Self { tables: firms.map(|firm| (firm[0], OwnerTable::new(firm))).collect() }
+        let tables = firms.map(|firm| (firm[0], OwnerTable::new(firm))).collect();
+        Self { tables, past_expiries: PastExpiries::default() }
     }
 
     pub(crate) fn is_well_formed(&self, committee: &Committee) -> bool {
@@ -112,6 +116,7 @@ impl Owners {
 
     /// Adds the effects of the batches that `other` reflects. These owners reflect `position`.
     pub(crate) fn merge(&mut self, position: &Position, other: &Self) {
+        self.past_expiries.merge(&other.past_expiries);
         for (&first_node, table) in &other.tables {
             self.tables.entry(first_node).or_default().merge(position, table);
         }

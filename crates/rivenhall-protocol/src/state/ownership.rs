@@ -126,10 +126,13 @@ impl DurableState {
             token == Token::All
                 || self.owns_token_in(committee, sender, token, &batch.header.dependencies)
         };
+        // O10: only an added chain can have a header that allows a forgotten producer.
+        let is_added = !self.committee.genesis().contains(sender);
+        let expiry_unix_ms = if is_added { self.get_firm_expiry(sender) } else { 0 };
         let is_allowed = |run: &ProducerRun| {
             is_owned(Token::from_message(run.producer, run.first_number))
                 && run.first_number > self.get_reached_number(sender, sender, run.producer)
-                && !self.may_have_forgotten(sender, run.producer)
+                && run.producer.created_unix_ms() >= expiry_unix_ms
         };
         let result = batch.validation_cache.has_tokens.unwrap_or_else(|| {
             let transfers = self.pending_transfers.by_batch.get(&(sender, height));

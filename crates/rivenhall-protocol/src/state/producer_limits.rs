@@ -2,9 +2,8 @@
 
 use super::DurableState;
 use super::owners::list_created_producers;
-use super::producers::get_firm_expiry;
 use crate::membership::committee::Committee;
-use crate::types::header::{HeaderFields, get_producer_expiry};
+use crate::types::header::get_producer_expiry;
 use crate::types::ids::{Height, NodeId};
 use crate::types::names::{ProducerKey, ProducerName};
 use crate::types::warning::{LimitKind, LimitUsage};
@@ -157,22 +156,11 @@ impl DurableState {
         if let Some(table) = self.owners.get_table_mut(firm) {
             table.remove_expired(expiry_unix_ms);
         }
-        // O7: the expiry time of closing batches would keep a later sibling from every unnamed producer.
-        if (1..HeaderFields::CLOSING_EXPIRY_UNIX_MS).contains(&expiry_unix_ms) {
-            let max_unix_ms = self.max_firm_expiries.entry(firm[0]).or_default();
-            *max_unix_ms = expiry_unix_ms.max(*max_unix_ms);
-        }
     }
 
-    /// O10: whether this node would have forgotten `producer` of the firm of `chain`. Only an added
-    /// chain can have a header whose expiry time still allows that producer.
-    pub(super) fn may_have_forgotten(&self, chain: NodeId, producer: ProducerKey) -> bool {
-        let max_unix_ms = self.max_firm_expiries.get(&self.committee.get_firm_of(chain)[0]);
-        max_unix_ms.is_some_and(|&unix_ms| producer.created_unix_ms() < unix_ms)
-    }
-
-    fn get_firm_expiry(&self, chain: NodeId) -> u64 {
-        get_firm_expiry((chain, &self.committee), |node| self.get_chain(node).delivered_header())
+    pub(super) fn get_firm_expiry(&self, chain: NodeId) -> u64 {
+        let get_header = |node| self.get_chain(node).delivered_header();
+        self.owners.past_expiries.compute_firm_expiry((chain, &self.committee), get_header)
     }
 
     /// The sibling whose delivered expiry time is furthest behind that of `sender`.

@@ -5,10 +5,8 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::membership::committee::Committee;
 use crate::state::paged_map::PagedMap;
-use crate::types::header::{Header, get_producer_expiry};
-use crate::types::ids::{Height, NodeId, Sequence};
+use crate::types::ids::{Height, Sequence};
 use crate::types::names::ProducerKey;
 use crate::types::summary::ProducerRun;
 
@@ -22,34 +20,6 @@ pub(crate) struct Producers {
 
 /// Earlier releases counted fingerprints in these fields, which follow the numbers in the encoding.
 type UnusedFields = (Vec<(Height, Sequence)>, Sequence);
-
-/// O9: no chain of the firm of `chain` may use an unnamed producer that was created before this time.
-pub(crate) fn get_firm_expiry<'a>(
-    (chain, committee): (NodeId, &Committee),
-    get_header: impl Fn(NodeId) -> Option<&'a Header>,
-) -> u64 {
-    let firm = committee.get_firm_of(chain).iter().copied();
-    let has_ended = |node| committee.is_chain_end(node, get_header(node));
-    // An added chain counts once an earlier sibling depends on it. If it counted from its first batch,
-    // that batch would not commute with a concurrent one that raises the firm's expiry time.
-    let is_counted = |added: NodeId| {
-        let earlier = firm.clone().filter(|&it| it < added && !has_ended(it));
-        let headers = earlier.filter_map(&get_header).filter(|it| !it.is_closing());
-        let dependency = headers.map(|it| it.dependencies[added]).max();
-        dependency.map_or(get_header(added).is_some(), |height| height > Height(0))
-    };
-    // O10: a sealed chain uses nothing any more, and an added one adopts what its node has forgotten.
-    let is_ignored = |&node: &NodeId| {
-        has_ended(node) || !(committee.genesis().contains(node) || is_counted(node))
-    };
-    let expiries =
-        firm.clone().filter(|it| !is_ignored(it)).map(|it| get_producer_expiry(get_header(it)));
-    // After closing batches alone, it would have to refuse every unnamed producer.
-    expiries
-        .min()
-        .filter(|&it| it < u64::MAX || !firm.clone().any(|it| is_ignored(&it)))
-        .unwrap_or(0)
-}
 
 impl Producers {
     pub(crate) fn get_highest_number(&self, producer: ProducerKey) -> u64 {

@@ -11,7 +11,7 @@ use crate::membership::committee::Committee;
 use crate::state::legacy::copies::{CopySearch, Overlap};
 use crate::state::legacy::{compute_copy_horizon, precedes_cut};
 use crate::state::owners::{Creations, Owners, list_created_producers};
-use crate::state::producers::{Producers, get_firm_expiry};
+use crate::state::producers::Producers;
 use crate::state::record::{Delivery, DuplicateRun, Record};
 use crate::types::chain_vector::Position;
 use crate::types::header::{Header, SignedHeader};
@@ -79,6 +79,11 @@ impl Snapshot {
         let reached = owners.replay_batches((&start, position), &creations, committee, history)?;
         if !position.is_within(&reached) {
             return self.advance_to(&reached, committee, history);
+        }
+        for end in headers.iter() {
+            let start = self.headers.get_header(end.sender);
+            let load_header = |height| history.load_signed_header(end.sender, height);
+            owners.past_expiries.apply_range(start, end, committee, load_header)?;
         }
         Ok(Self { headers, producers, owners }.remove_expired(committee))
     }
@@ -210,8 +215,9 @@ impl Snapshot {
         self.add_chains(committee);
         for chain in committee.node_ids() {
             let firm = committee.get_firm_of(chain);
+            let get_header = |it| self.headers.get_header(it);
             let expiry_unix_ms =
-                get_firm_expiry((chain, committee), |it| self.headers.get_header(it));
+                self.owners.past_expiries.compute_firm_expiry((chain, committee), get_header);
             self.producers[chain.index()].remove_expired(expiry_unix_ms);
             self.owners
                 .get_table_mut(firm)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::harness::*;
-use crate::tokens::is_acked;
+use crate::tokens::{create_token, is_acked};
 
 pub(crate) fn add_learner(id: u16, firm: u16, committee: &Committee) -> Change {
     let (name, public_key) = (format!("firm-{firm}"), create_key(id).public_key());
@@ -408,9 +408,8 @@ fn o10_first_batch_of_an_added_chain_commutes_with_a_concurrent_expiry() {
     assert_commutative(&node, [&create_expiring_chain(&fixture), &[fixture.draft_first(4).sign()]]);
 }
 
-/// The open part of `added_chain_lowers_firm_expiry`: only node 1 has delivered the added chain's batch.
+/// `added_chain_lowers_firm_expiry`: only chain 1 depends on the added chain.
 #[test]
-#[should_panic(expected = "the owners depend on the delivery order")]
 fn o10_concurrent_batches_of_two_earlier_siblings_commute() {
     let (fixture, mut node) = start_with_added_sibling(2);
     let first = fixture.draft_first(1).edit_header(|it| it.producer_expiry_unix_ms = 6).sign();
@@ -420,18 +419,45 @@ fn o10_concurrent_batches_of_two_earlier_siblings_commute() {
     assert_commutative(&node, [&create_expiring_chain(&fixture), &dependent]);
 }
 
-/// `added_chain_lowers_firm_expiry`: the header of the lying node 4 has the expiry time 0.
+/// `added_chain_lowers_firm_expiry`: the headers of the lying node 4 keep the expiry time 0.
 #[test]
 fn o10_added_chain_cannot_create_a_forgotten_producer_again() {
     let (fixture, mut node) = start_with_added_sibling(1);
-    let expiring = create_expiring_chain(&fixture);
+    let (expiring, added) = (create_expiring_chain(&fixture), fixture.draft_first(4).sign());
+    let transfer = fixture.draft_child(&expiring[1]).set_dependency(4, 1);
+    let transfer = transfer.edit_header(|it| it.producer_expiry_unix_ms = 9);
+    let transfer = transfer.sign_transfer(Token::FirmNamespace, 4);
     node.receive_certified_batches(&expiring);
-    let transfer = fixture.draft_child(&expiring[1]).sign_transfer(Token::FirmNamespace, 4);
+    node.receive_certified_batches(std::slice::from_ref(&added));
     node.receive_certified_batches(&[transfer]);
+
+    // The replayed snapshot has none of the positions in between.
+    let (committee, state) = (&fixture.committee, node.replica.durable_state());
+    let empty = Snapshot::new(committee);
+    let snapshot = empty.advance_to(&state.get_position(), committee, &node.log).unwrap();
+    assert_eq!(snapshot, state.to_snapshot());
+    assert_eq!(empty.merge(&snapshot, committee), snapshot);
+    let mut recovered = Node::new(&fixture, 2);
+    let position = recovered.replica.durable_state().get_position();
+    let skips = snapshot.plan_skips(&position, &position, committee, &node.log).unwrap();
+    let records = snapshot.create_skip_records(&skips, &position).unwrap();
+    recovered.replica.handle_answer(recovered.now, Answer::InstallSnapshot(records));
+    recovered.advance_replica();
+
     for (producer, expected) in [("~5-a", false), ("~6-a", true), ("named", true)] {
-        let draft = fixture.draft_first(4).set_dependency(0, 3);
+        let draft = fixture.draft_child(&added).set_dependency(0, 3);
         let batch = draft.add_message(create_message(producer, 1, "b")).sign();
-        assert_eq!(is_acked(&node, &batch), expected, "{producer}");
+        assert_eq!([&node, &recovered].map(|it| is_acked(it, &batch)), [expected; 2], "{producer}");
+    }
+}
+
+#[test]
+fn o10_added_chain_without_a_batch_keeps_no_producer_alive() {
+    let (fixture, _) = start_with_added_sibling(1);
+    let (mut node, batches) = (Node::new(&fixture, 4), create_expiring_chain(&fixture));
+    for (batch, expected) in batches.into_iter().zip([Some(NodeId(0)), None]) {
+        node.receive_certified_batches(&[batch]);
+        assert_eq!(node.replica.durable_state().find_owner(create_token("~5-a")), expected);
     }
 }
 
