@@ -35,3 +35,14 @@ Each of the three bugs has a test that failed. The other verdicts come from read
 | `equivocation_is_exported_…`, `documents.rs` | The same assertions. The first now runs in epoch 1 instead of 0, and the second reads the list of tests where it has moved. |
 | The scrub of outline files | The test of copies went with the copies. Its successors have the same three faults, but each only with or without a restart. |
 | `scenarios/reference-*.toml` | **Weaker, and not restored,** because they need 64 machines. The limits of p99 rose: from 450 to 750 ms with liars, from 550 to 750 ms with silent nodes, from 350 and 600 to 500 and 700 ms with loss, and from 440 and 480 to 500 ms with a returning node. The burst lost its limit of 5 s on any message. Three runs no longer wait for the log's first pass, and no node falls silent under load. The liars, the time to become current and the p99 around the burst are stricter. |
+
+## The floor of an added chain
+
+The same model read the later fix of [`added_chain_lowers_firm_expiry`](../bugs/added_chain_lowers_firm_expiry.md), and searched a Python transcription of its formula, not the Rust code.
+The search had the times 0, 1, 2 and that of a closing batch, all dependencies, all seals and all delivery orders. The firm's expiry time never fell.
+
+| Nodes of the genesis, and added ones | 1, 1 | 2, 1 | 1, 2 | 3, 1 |
+|---|---|---|---|---|
+| States | 616 | 27,104 | 309,760 | 1,192,576 |
+
+It had no legacy header. One with the highest expiry time counts as 0, so the time can fall there (read). A second content would then need a liar before the upgrade and a lying added node.
