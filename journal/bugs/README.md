@@ -305,7 +305,7 @@ The Rust and Python clients.
 - [added_sender_ends_subscription](added_sender_ends_subscription.md): a failed request for the history is reported as an invalid response (fixed)
 - [closed_subscriber_drops_cursor](closed_subscriber_drops_cursor.md)
 - [conflict_reported_as_unknown](conflict_reported_as_unknown.md)
-- [epoch_change_refuses_private_message](epoch_change_refuses_private_message.md): a proof of another epoch is reported as an invalid response (open)
+- [epoch_change_refuses_private_message](epoch_change_refuses_private_message.md): a proof of another epoch is reported as an invalid response (fixed)
 - [flush_fails_beside_slow_sibling](flush_fails_beside_slow_sibling.md)
 - [flush_ignores_refused_commit](flush_ignores_refused_commit.md)
 - [flush_ignores_stalled_sync](flush_ignores_stalled_sync.md)

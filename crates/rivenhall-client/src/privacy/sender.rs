@@ -9,7 +9,7 @@ use rand::{RngExt, rand_core::UnwrapErr, rngs::SysRng};
 use rivenhall_api::{GrpcClient, proto};
 use rivenhall_envelope::{MAX_READERS, Session};
 use rivenhall_protocol::{
-    Committee, Digest, DirectoryError, DirectoryProof, EncryptionKey, Headers, InvalidInput,
+    Committee, Digest, DirectoryError, DirectoryProof, EncryptionKey, Headers, InvalidInput, NodeId,
 };
 use tokio::time::Instant;
 
@@ -120,10 +120,11 @@ impl Client {
         self.fetch_keys(deadline).await
     }
 
-    /// E2. Each node gets two tries at a valid proof, since the epoch can change during one.
+    /// E2. A proof of another epoch is a temporary error, since the client or its node may lag, and is
+    /// retried until `deadline`. Two consecutive rounds of invalid proofs from all nodes are final.
     async fn fetch_keys(&self, deadline: Instant) -> Result<(), Error> {
         let mut selector = self.create_selector(Role::Unary, None)?;
-        let mut remaining_count = 2 * selector.node_count();
+        let mut invalid_proof_count = 0;
         loop {
             let (fetch_time, nonce) = (Instant::now(), Digest(UnwrapErr(SysRng).random()));
             let call = move |mut connection: GrpcClient| async move {
@@ -131,27 +132,51 @@ impl Client {
                 connection.get_encryption_keys(request).await
             };
             let response = selector.call_until(deadline, call).await?;
+            let node = selector.endpoint().node;
             let verify = || async {
                 let (encoding, committee) = (response.proof.clone(), self.committee().clone());
                 let verification = tokio::task::spawn_blocking(move || {
-                    let keys = DirectoryProof::decode(&encoding)?.verify(nonce, &committee)?;
-                    Ok::<_, DirectoryError>((committee.epoch(), keys))
+                    let keys = verify_proof(node, &encoding, nonce, &committee)?;
+                    Ok((committee.epoch(), keys))
                 });
-                (verification.await.map_err(|_| Error::Shutdown)?)
-                    .map_err(|cause| Error::new_invalid_response(selector.endpoint().node, cause))
+                verification.await.map_err(|_| Error::Shutdown)?
             };
-            remaining_count -= 1;
-            match self.verify_with_history(selector.endpoint().node, verify).await {
+            let error = match self.verify_with_history(node, verify).await {
                 Ok((epoch, keys)) => {
                     self.encryptor.cache.lock().replace_keys(fetch_time, epoch, keys);
                     return Ok(());
                 }
-                Err(error) if remaining_count == 0 => return Err(error),
-                Err(error) => tracing::warn!(%error, "fetching the encryption keys again"),
+                Err(error) => error,
+            };
+            invalid_proof_count = if error.is_temporary() { 0 } else { invalid_proof_count + 1 };
+            if invalid_proof_count == 2 * selector.node_count()
+                || (error.is_temporary() && Instant::now() >= deadline)
+            {
+                return Err(error);
             }
+            tracing::warn!(%error, "fetching the encryption keys again");
             selector.skip_node(Duration::from_millis(250));
         }
     }
+}
+
+/// Fails with a temporary error if the proof from `node` is not of the epoch of `committee`.
+fn verify_proof(
+    node: NodeId,
+    encoding: &[u8],
+    nonce: Digest,
+    committee: &Committee,
+) -> Result<BTreeMap<String, EncryptionKey>, Error> {
+    let create_error = |cause: DirectoryError| Error::new_invalid_response(node, cause);
+    let proof = DirectoryProof::decode(encoding).map_err(create_error)?;
+    let expected_epoch = committee.epoch();
+    if let Some(attestation) = proof.attestations.iter().find(|it| it.epoch != expected_epoch) {
+        return Err(Error::Unavailable(format!(
+            "node {node} sent a key attestation of epoch {}; expected epoch {expected_epoch}",
+            attestation.epoch
+        )));
+    }
+    proof.verify(nonce, committee).map_err(create_error)
 }
 
 impl SessionCache {

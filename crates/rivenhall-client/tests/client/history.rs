@@ -1,7 +1,8 @@
-//! A sender that the client's committee lacks, while requests for the committee's history fail.
+//! A sender or an epoch that the client's committee lacks, while no node provides its history.
 
 use rivenhall_api::proto;
 use rivenhall_client::{Error, SubscribeOptions};
+use rivenhall_protocol::{Digest, DirectoryProof, KeyAttestation, Signature};
 
 use crate::scripted::ScriptedFirm;
 use crate::subscriptions::create_response;
@@ -80,5 +81,37 @@ async fn certificate_is_invalid_only_if_its_node_answers_the_history_request() {
         }
         let error = firm.client.get_certificate(parse_id("0:1")).await.unwrap_err();
         assert_eq!(error.is_temporary(), is_unavailable, "{error:?}");
+    }
+}
+
+#[tokio::test]
+async fn key_proof_of_another_epoch_is_retried_until_the_timeout_and_an_invalid_one_is_final() {
+    let firm = ScriptedFirm::start().await;
+    // Longer than two tries per node, which are 250 ms apart.
+    let timeout = Duration::from_secs(1);
+    for (epoch, is_history_unavailable, expected_code) in
+        [(1, false, "TIMEOUT"), (0, true, "TIMEOUT"), (0, false, "INVALID_RESPONSE")]
+    {
+        let attestations = vec![KeyAttestation {
+            signer: NodeId(0),
+            epoch,
+            query_digest: Digest([0; 32]),
+            newer_versions: Default::default(),
+            signature: Signature([0; 64]),
+        }];
+        let proof =
+            DirectoryProof { nonces: vec![], versions: [].into(), keys: vec![], attestations };
+        for node in &firm.nodes {
+            node.key_proof.send_replace(proof.encode());
+            node.is_history_unavailable.send_replace(is_history_unavailable);
+        }
+        let is_temporary = expected_code == "TIMEOUT";
+        let timeout = if is_temporary { timeout } else { TEST_TIMEOUT };
+        let options = ProducerOptions { timeout, ..create_options(1) };
+        let producer = firm.client.create_producer(options).unwrap();
+        let start_time = std::time::Instant::now();
+        let pending = producer.publish(create_order(1).with_readers(["firm-1"])).await;
+        expect_refused(pending, expected_code).await;
+        assert_eq!(start_time.elapsed() >= timeout, is_temporary);
     }
 }

@@ -58,6 +58,8 @@ pub(crate) struct ScriptedNode {
     pub(crate) commit_delay: watch::Sender<std::time::Duration>,
     /// Whether requests for the committee's history fail with `UNAVAILABLE`, or get an empty report.
     pub(crate) is_history_unavailable: watch::Sender<bool>,
+    /// The encoded `DirectoryProof` that each request for the encryption keys gets.
+    pub(crate) key_proof: watch::Sender<Vec<u8>>,
     publish_calls: mpsc::Receiver<PublishCall>,
     subscribe_calls: mpsc::Receiver<SubscribeCall>,
     /// One thread, so that blocking it pauses the server and dropping it closes every socket.
@@ -77,6 +79,7 @@ impl ScriptedNode {
         let is_sync_stalled = watch::Sender::default();
         let commit_delay = watch::Sender::default();
         let is_history_unavailable = watch::Sender::default();
+        let key_proof = watch::Sender::default();
         let status_count = Arc::<AtomicUsize>::default();
         let service = BroadcastServiceServer::new(Service {
             node,
@@ -86,6 +89,7 @@ impl ScriptedNode {
             is_sync_stalled: is_sync_stalled.subscribe(),
             commit_delay: commit_delay.subscribe(),
             is_history_unavailable: is_history_unavailable.subscribe(),
+            key_proof: key_proof.subscribe(),
             publish_sender,
             subscribe_sender,
         });
@@ -105,6 +109,7 @@ impl ScriptedNode {
             is_sync_stalled,
             commit_delay,
             is_history_unavailable,
+            key_proof,
             publish_calls,
             subscribe_calls,
             runtime: Some(runtime),
@@ -274,6 +279,7 @@ struct Service {
     is_sync_stalled: watch::Receiver<bool>,
     commit_delay: watch::Receiver<std::time::Duration>,
     is_history_unavailable: watch::Receiver<bool>,
+    key_proof: watch::Receiver<Vec<u8>>,
     publish_sender: mpsc::Sender<PublishCall>,
     subscribe_sender: mpsc::Sender<SubscribeCall>,
 }
@@ -380,6 +386,14 @@ impl BroadcastService for Service {
             true => Err(Status::unavailable("no history")),
             false => Ok(Response::new(Default::default())),
         }
+    }
+
+    async fn get_encryption_keys(
+        &self,
+        _: Request<proto::GetEncryptionKeysRequest>,
+    ) -> Result<Response<proto::GetEncryptionKeysResponse>, Status> {
+        let proof = self.key_proof.borrow().clone().into();
+        Ok(Response::new(proto::GetEncryptionKeysResponse { proof, ..Default::default() }))
     }
 
     async fn get_evidence(
