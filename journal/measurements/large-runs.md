@@ -152,3 +152,8 @@ One run per row at 9b12e291, with `--nodes 64 --skew 1` and 50,000 messages a se
 | 13 dropping liars, 0.05% loss, a region paused for 5 s: the last of the other nodes | 1,500 | 915 | 648 | 16.8 |
 
 The paused node had its usual latency for the messages of the third second after its return, and the paused region for those of the seventh.
+
+## The release candidate on 256 and 400 machines
+
+1. With B12, stretched periods and producers that leave a lagging node, how near is `scale-256` to 600 ms and 1 GiB?
+2. Does the load of `scale-1000` on 400 machines of one core still collapse, and does it recover after the kills?
