@@ -211,3 +211,103 @@ The burst's load was complete 1.6 s after its end, which was 20 s after the burs
 1. In three alternating rounds with the null broadcast and 5fc7d67, is the last subscriber within twice the limit and half of 5fc7d67?
 2. Does the second push of an overdue batch remove the tail at the median subscriber?
 3. Where does each fault case stand: the burst, loss, liars, a node or a region away, and 5,000 producers?
+
+Commit 9b12e291, with clients on TLS, for 221 core-hours. Every run drained, and none had a violation. Cells are the p99 in ms at half, 90% and the last of the subscribers.
+
+### The reference load
+
+The runs are in their order, each pair after a null run. The steady phase was shortened to 40 s.
+
+| 50,000/s | First 70 s | Next 40 s | Receipt p50 | Node cores | Steal of node 0 |
+|---|---|---|---|---|---|
+| 9b12e291 | 1,589; 1,624; 1,785 | 598; 622; 1,786 | 384 | 0.92 | 1.3; 1.7 |
+| 5fc7d67 | 1,072; 1,096; 3,847 | 706; 733; 1,457 | 479 | 0.85 | 0.9; 1.4 |
+| 9b12e291 | 641; 668; 6,064 | 570; 601; 723 | 383 | 0.92 | 0.7; 0.8 |
+| 5fc7d67 | 861; 890; 2,228 | 579; 650; 1,870 | 468 | 0.85 | 0.9; 0.6 |
+| 9b12e291 | 1,141; 1,174; 1,436 | 604; 642; 736 | 374 | 0.91 | 1.3; 1.3 |
+| 5fc7d67 | 3,282; 3,304; 4,019 | 682; 715; 823 | 472 | 0.82 | 1.4; 1.5 |
+| Limit, the median of three null runs | | 287; 298; 423 | | | |
+| de926719, 18 minutes later | 426; 493; 1,076 | 390; 433; 1,555 | 368 | 0.91 | 0.2; 0.1 |
+
+- **In the steady phase, the last subscriber was at 4.2, 1.7 and 1.7 times the limit.** Its median of 736 ms is 0.51 times that of 5fc7d67, and the pairs have 1.23, 0.39 and 0.89.
+- **With the first pass, the goal is missed in every run:** 4.2, 14 and 3.4 times the limit. The median is 0.46 times that of 5fc7d67, and the worst run is worse than its worst.
+- **This set treated 5fc7d67 far better than set 6,** where its last subscriber had 12 s. No machine lost over 1.7 cores in these six runs.
+- **The node takes 8 to 11% more CPU than 5fc7d67.** Set 6 had 0.75 cores with the clients on a Unix socket.
+
+| Third run, steady: p50 / p99 of 416 batches | Half | 90% | Last |
+|---|---|---|---|
+| Stored | 99 / 139 | 158 / 207 | 197 / 414 |
+| Acked | 109 / 148 | 169 / 223 | 215 / 432 |
+| Delivered | 236 / 282 | 279 / 334 | 319 / 532 |
+| Confirmed | 309 / 357 | 338 / 400 | 393 / 606 |
+
+| Cores, of 4, in that phase | Median machine | That of the last subscriber |
+|---|---|---|
+| Node: workers; gRPC; log; maintenance | 0.61; 0.15; 0.10; 0.03 | 0.57; 0.28; 0.11; 0.04 |
+| Clients | 0.20 | 0.32 |
+| Interrupts; kernel threads and the tunnel | 0.22; 0.72 | 0.16; 0.46 |
+| Idle while waiting for the disk; otherwise | 0.10; 1.63 | 0.08; 0.69 |
+| Steal | 0.06 | 1.26 |
+| Node threads that wait for a core | 0.29 | 1.42 |
+
+| Steady, to the median subscriber: p50 / p99 | Part of the slowest 1% | In all | Before the batch | After it |
+|---|---|---|---|---|
+| Node 0, first run | 97% | 459 / 678 | 82 / 184 | 371 / 554 |
+| Node 0, second run | 98% | 377 / 658 | 23 / 77 | 353 / 631 |
+| Node 0, third run | 74% | 375 / 743 | 36 / 208 | 331 / 710 |
+| Node 3, third run | 0% | 327 / 353 | 16 / 32 | 311 / 331 |
+
+**The busiest sender's machine sets the median subscriber's p99.** Its steal fell to 0.1 to 0.4 cores about 25 minutes into the set. The phases without a fault then had 389; 425, 395; 427, 417; 465
+and 432; 465 ms at half and 90%, and de926719 had 390; 433 and 398; 449. So **the [second push](../decisions/stalled-exits.md) shows no gain on machines,** although it has one in the simulator. No run without it had a starved node 0.
+
+### Faults
+
+One run each, on an empty disk. Loss was set on all packets that a machine sends.
+
+| Case | p99 | Receipt p50 | Goal at 90% |
+|---|---|---|---|
+| No loss | 389; 425; 708 | 370 | 450 |
+| 0.1% loss | 426; 474; 602 | 394 | 500: met |
+| 1% loss | 434; 478; 554 | 375 | 700: met |
+| Before one node is killed | 432; 465; that node | 379 | |
+| It is away for 20 s | 477; 515; that node | 386 | Within 10%: 11% |
+| It catches up, in 12 s | 421; 466; that node | 366 | Within 10%: met |
+| 21 silent nodes | 869; 896; 974 | 583 | 750 |
+| The same with 0.1% loss | 6,149; 6,183; 6,217 | 993 | 1,000 |
+| 21 liars | 10,620; 10,650; 10,700 | 1,409 | 750 |
+| The same with 0.1% loss, later in that run | 3,509; 3,555; 3,662 | 853 | 1,000 |
+| 21 liars at de926719, without loss, in those two phases | 11,750; 11,900; 15,670 and 18,640; 18,710; 19,310 | 1,565; 2,775 | |
+| 13 liars, 0.1% loss, london down for 15 s | 3,700 at half; london's 8 subscribers are the last 12% | 740 | 1,500 |
+| London catches up, in 19 s | 2,670 at half | 717 | Within 30 s: met |
+| The 5 s around a change of limits; a retirement | 557; 604; 1,330 and 567; 613; 4,594 | 387; 391 | A pause under 1 s: the receipts' p99 was 607 and 664 |
+
+| `reference-burst` | 9b12e291, node 0 starved | 9b12e291 | de926719 |
+|---|---|---|---|
+| The first second of 50,000/s | 1,179; 1,224; 1,334 | 481; 509; 520 | 504; 522; 607 |
+| 100,000/s for 10 s | 19,620; 19,650; 19,730 | 12,700; 12,870; 14,100 | 10,180; 10,270; 10,950 |
+| 5 to 20 s after that | 13,780; 13,800; 13,810 | 7,166; 7,191; 7,530 | 4,901; 4,924; 4,935 |
+| Completed a second: in the burst; in the next 5 s | 44,800; 79,200 | 55,000; 74,900 | 62,100; 85,300 |
+| Times the payload across regions; highest memory, MiB | 13.2; 1,004 | 16.7; 981 | 12.7; 710 |
+
+**The change that lets the busiest firm drain its backlog (3b913690) did not help, and may have hurt.** The simulator had shown a gain of 18 to 30%. It stays, because one run of de926719 with less steal does not decide that, and the runs with liars
+point the other way. Compare the two first. Nearly all of the slowest 1% were messages of node 0 that waited before their batch. The committee never completed over 86,000 a second for 5 s, so a backlog of 500,000 needs 14 s.
+
+| `reference-publishers`, 0.02% loss | p99 | Receipt p50 |
+|---|---|---|
+| First 70 s | 2,793; 2,836; 12,890 | 415 |
+| Next 30 s | 956; 998; 13,570 | 407 |
+| 100,000/s for 5 s; 20 to 35 s later | 4,680; 5,031; 16,210 and 827; 870; 10,410 | 1,924; 421 |
+| The same from idle | 3,861; 4,142; 9,240 and 1,209; 1,252; 2,068 | 1,654; 417 |
+
+It drained after each spike, but its 998 ms are 1.6 times the 622 of the reference load, where the goal is 1.25. The median node took 1.28 cores instead of 0.92, and 15 times the payload crossed regions. Parity for the loss is the likely cause of both:
+0.1% loss raised a node from 0.89 to 1.16 cores. The last subscriber's machine lost 2 cores for 96 s. Two nodes exceeded 1 GiB, by up to a fifth, as did one beside the silent nodes.
+
+## What stands in the way
+
+1. **The cost per message.** A machine needs 2.1 of its 4 cores at 50,000/s, and 3.0 in a burst. One that loses 1.3 delays its own publishers, one that loses 2 falls behind, and beside 21 faulty nodes every quorum needs it.
+   The node's share is 0.9 cores, with a [flat profile](../decisions/node-cost.md#what-stands-in-the-way).
+2. **One sender with a fifth of the load.** Starved, it adds 200 ms to everyone's p99. When receipts are slow, its window makes its messages wait for seconds.
+3. **Waits that save CPU time.** A healthy sender's p99 is 353 to 380 ms, and the receipts' median 370, against goals of 360 and 320. Shorter intervals [gain 41 ms for 26% more CPU](../decisions/node-cost.md#the-latency-of-32-nodes), which the first item forbids.
+4. **Slow disks, probably.** The last subscribers with 1.8 and 6.1 s had no steal, and their machines waited for the disk twice as long as the median one. B11's 256 MiB cover 2.5 s.
+
+Not run: packets of 1,500 bytes.
