@@ -46,3 +46,7 @@ The search had the times 0, 1, 2 and that of a closing batch, all dependencies, 
 | States | 616 | 27,104 | 309,760 | 1,192,576 |
 
 It had no legacy header. One with the highest expiry time counts as 0, so the time can fall there (read). A second content would then need a liar before the upgrade and a lying added node.
+
+## Afterwards
+
+The earlier limits of p99 in `scenarios/reference-*.toml`, and the burst's limit of 5 s, were restored. The phases stay shortened.

@@ -231,7 +231,7 @@ The runs are in their order, each pair after a null run. The steady phase was sh
 
 - **In the steady phase, the last subscriber was at 4.2, 1.7 and 1.7 times the limit.** Its median of 736 ms is 0.51 times that of 5fc7d67, and the pairs have 1.23, 0.39 and 0.89.
 - **With the first pass, the goal is missed in every run:** 4.2, 14 and 3.4 times the limit. The median is 0.46 times that of 5fc7d67, and the worst run is worse than its worst.
-- **This set treated 5fc7d67 far better than set 6,** where its last subscriber had 12 s. No machine lost over 1.7 cores in these six runs.
+- **This set treated 5fc7d67 far better than set 6,** where its last subscriber had 12 s. No machine lost over 1.7 cores in a phase of these six runs.
 - **The node takes 8 to 11% more CPU than 5fc7d67.** Set 6 had 0.75 cores with the clients on a Unix socket.
 
 | Third run, steady: p50 / p99 of 416 batches | Half | 90% | Last |
@@ -257,7 +257,7 @@ The runs are in their order, each pair after a null run. The steady phase was sh
 | Node 0, third run | 74% | 375 / 743 | 36 / 208 | 331 / 710 |
 | Node 3, third run | 0% | 327 / 353 | 16 / 32 | 311 / 331 |
 
-**The busiest sender's machine sets the median subscriber's p99.** Its steal fell to 0.1 to 0.4 cores about 25 minutes into the set. The phases without a fault then had 389; 425, 395; 427, 417; 465
+**The busiest sender's machine sets the median subscriber's p99.** Its steal fell to 0.1 to 0.4 cores about 25 minutes after the first run. The phases without a fault then had 389; 425, 395; 427, 417; 465
 and 432; 465 ms at half and 90%, and de926719 had 390; 433 and 398; 449. So **the [second push](../decisions/stalled-exits.md) shows no gain on machines,** although it has one in the simulator. No run without it had a starved node 0.
 
 ### Faults
@@ -308,6 +308,6 @@ It drained after each spike, but its 998 ms are 1.6 times the 622 of the referen
    The node's share is 0.9 cores, with a [flat profile](../decisions/node-cost.md#what-stands-in-the-way).
 2. **One sender with a fifth of the load.** Starved, it adds 200 ms to everyone's p99. When receipts are slow, its window makes its messages wait for seconds.
 3. **Waits that save CPU time.** A healthy sender's p99 is 353 to 380 ms, and the receipts' median 370, against goals of 360 and 320. Shorter intervals [gain 41 ms for 26% more CPU](../decisions/node-cost.md#the-latency-of-32-nodes), which the first item forbids.
-4. **Slow disks, probably.** The last subscribers with 1.8 and 6.1 s had no steal, and their machines waited for the disk twice as long as the median one. B11's 256 MiB cover 2.5 s.
+4. **Slow disks, probably.** The last subscribers with 1.8 and 6.1 s had no steal, and their machines waited for the disk over twice as long as the median one. B11's 256 MiB cover 2.5 s.
 
 Not run: packets of 1,500 bytes.
