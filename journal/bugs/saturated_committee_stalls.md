@@ -1,6 +1,7 @@
 # A large committee on saturated machines does not recover
 
-Seen once, at c6bae398, on [400 machines of one core](../measurements/large-runs.md#400-machines-of-one-core). Fixed in the simulator and on one machine; that run was not repeated for this entry.
+Seen once, at c6bae398, on [400 machines of one core](../measurements/large-runs.md#400-machines-of-one-core). The fixes below work in the simulator and on one machine, but **the bug is open:**
+at 9b12e291 [that run](../measurements/large-runs.md#the-release-candidate-on-256-and-400-machines) certified 41% of its messages.
 
 With two nodes per firm and 5,000 messages a second, 38,198 of 273,378 messages were certified in 110 s. After a third of the nodes were killed, no node was current again,
 so no chain was taken over. No subscriber received a wrong message.

@@ -157,3 +157,20 @@ The paused node had its usual latency for the messages of the third second after
 
 1. With B12, stretched periods and producers that leave a lagging node, how near is `scale-256` to 600 ms and 1 GiB?
 2. Does the load of `scale-1000` on 400 machines of one core still collapse, and does it recover after the kills?
+
+**The first question is open, by my mistake.** The start time had passed when the machines got their command, so no node ran. I had checked that each had an output file, but not its content,
+before I gave them up. That cost 110 core-hours.
+
+**The second run still collapsed.** It was one run of 9b12e291, for 58 core-hours. Its violations are messages that had not arrived at the time limit of 110 s.
+
+| | c6bae398 | 9b12e291 |
+|---|---|---|
+| Certified | 38,198 of 273,378 | 112,590 of 275,000 |
+| Receipt p50 in the 12 s before the kills | | 3.5 s |
+| Failovers of publishers | 3,474 | 1,821 |
+| Cores of the median machine: node; all; steal | 0.28; 0.75; 0.22 | 0.36; 0.78; 0.20 |
+| Signatures a second | 574 | 1,494 |
+| Highest memory | 770 MiB | 1.6 GiB, and two nodes above 1 GiB |
+
+The machines were saturated at 1,000 messages a second again, and nothing completed in the first 5 s. Publishers got 1,833 refusals `RECOVERING`, 493 of their attempts ended with `TIMEOUT`, and two with `MISSING_MESSAGE`.
+I did not analyze the nodes' counters, so the cause of those refusals is unknown.
