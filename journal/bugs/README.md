@@ -249,7 +249,7 @@ Data and state that an earlier release has left.
 Timeouts that a slow transfer exceeded, and nodes that stayed behind.
 
 - [liars_fake_congestion](liars_fake_congestion.md): open
-- [saturated_committee_stalls](saturated_committee_stalls.md)
+- [saturated_committee_stalls](saturated_committee_stalls.md): open
 - [catch_up_over_limited_link](catch_up_over_limited_link.md)
 - [digest_over_limited_link](digest_over_limited_link.md)
 - [follower_never_catches_up](follower_never_catches_up.md)

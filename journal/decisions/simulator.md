@@ -259,3 +259,12 @@ where a node had [learned no epoch](../measurements/checks-of-tokens-and-epochs.
 | 1c2c2af7 | 1,046 | 1,698 | 25235 |
 | 39316e4c, with all these fixes | | 2,167 | None |
 | The code of d7377391, which sends before the sync | 1,046 | 943 | None |
+
+## Before the release of 0.2.0
+
+| Commit | Seeds | Passed | Failed |
+|---|---|---|---|
+| de926719 | 2,000,000 to 2,015,999 | 15,998 | 2000817, a liar that [supersedes every handover](../bugs/liar_supersedes_handovers.md); 2005277, [faked congestion](../bugs/liars_fake_congestion.md) |
+| 9b12e291 | From 3,000,000, for 4.4 core-hours | 25,074 | 3005935, a [wrong answer](../bugs/added_chain_lowers_firm_expiry.md) that was then fixed; 3008533, faked congestion |
+
+The wrong answer had been reachable since firms could add nodes. It showed in two of about 45,000 seeds, and only as a difference of owners, which the check of O9 compares.
